@@ -94,7 +94,7 @@ nav:
       - internals/protocol.md
       - internals/jobs.md
       - internals/handover.md
-      - internals/positions.md
+      - internals/checkpoints.md
       - internals/store.md
       - internals/ledger.md
       - internals/formats.md

@@ -13,6 +13,7 @@ from faultlab.rig.cluster import LedgerKind, Setup
 from faultlab.rig.lab import Lab
 from faultlab.rig.workloads import ELECTRON_WORKLOADS, Storage
 from faultlab.trials import (
+    checkpoints,
     endurance,
     files,
     growing,
@@ -21,7 +22,6 @@ from faultlab.trials import (
     lending,
     long_steps,
     orbitals,
-    positions,
     restarts,
     scripts,
     searches,
@@ -228,7 +228,7 @@ LONG: dict[str, Trial] = {
     },
     **{
         f"{name}/{party}/{blow}": partial(trials.strike_each_stage, party=party, blow=blow)
-        for name, trials in (("handover", handovers), ("position", positions))
+        for name, trials in (("handover", handovers), ("position", checkpoints))
         for party in get_args(handovers.Party)
         for blow in handovers.BLOWS
     },

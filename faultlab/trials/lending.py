@@ -38,7 +38,7 @@ def _hand_over(scene: Scene) -> bool:
 
 
 def _save_and_die(scene: Scene) -> bool:
-    """Kill a rank that has saved a position while psi was lent. Return whether that was used."""
+    """Kill a rank that has saved a checkpoint while psi was lent. Return whether that was used."""
     lab, limit = scene.lab, len(scene.lab.commits) + _STEPS_TO_MEET_A_ROUND
     saved = faults.arm(lab.points, "handover.rank", "hang", stage="GoOn", phase="hamiltonian")
     due = faults.arm(lab.points, "position.due", "damage", 1000)

@@ -14,8 +14,8 @@ A longer wait would lose more than the position saves. If no machine comes, that
 The first version waited inside the sizing. An independent attempt to break it, by a model, found two new faults. The run held its idle machines against all other jobs meanwhile.
 And a refused run began the wait anew at each try, whose notice kept its command from ever giving up. The run now waits in the queue, once for each failure, and only if it could otherwise start.
 
-**Test.** `tests/cluster/test_seating.py::test_a_restarted_cluster_waits_for_a_late_node_of_the_position`, the two tests before it, and `test_a_run_that_lacks_the_ranks_of_its_position_lets_others_pass`
+**Test.** `tests/cluster/test_seating.py::test_a_restarted_cluster_waits_for_a_late_node_of_the_checkpoint`, the two tests before it, and `test_a_run_that_lacks_the_ranks_of_its_checkpoint_lets_others_pass`
 
 **A race remained,** which a test under real SLURM met. A node that got ready while the run was being placed on fewer ranks ended the wait, but that placement was still used, and 162 s of work were dropped.
-The run is now sized again. The test is `test_a_machine_that_joins_while_the_run_is_placed_saves_its_position` in `tests/simulation/test_long_steps.py`.
+The run is now sized again. The test is `test_a_machine_that_joins_while_the_run_is_placed_saves_its_checkpoint` in `tests/simulation/test_long_steps.py`.
 The slow `test_a_step_is_kept_through_a_notice_and_a_requeue` in `tests/examples/test_slurm.py` runs the whole script, with one and two slots a node.

@@ -11,4 +11,4 @@ State: fixed
 **Fix.** The same figure gives the rate of losses and the notice's "into it", so the earlier work has a field of its own, `earlier_seconds`.
 The same count had three more faults. A position that was saved after a restore left out the restored work. New ranks inherited the count of the last ones, and added what they repeated. And a commit that dropped a position forgot the earlier work which that had held.
 
-**Test.** `tests/cluster/test_position_saver.py::test_the_work_for_which_a_position_is_awaited_includes_earlier_stages`
+**Test.** `tests/cluster/test_checkpoint_saver.py::test_the_work_for_which_a_checkpoint_is_awaited_includes_earlier_stages`

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** They take copies.
 
-**Test.** `tests/rank/test_take_over.py::test_a_successor_s_windows_change_nothing_in_the_checksummed_position`
+**Test.** `tests/rank/test_take_over.py::test_a_successor_s_windows_change_nothing_in_the_checksummed_checkpoint`

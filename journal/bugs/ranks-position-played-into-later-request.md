@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** Such a request is refused, and so is one that ends before it has reached the position.
 
-**Test.** `tests/rank/test_take_over.py::test_a_position_is_not_left_for_a_later_request`
+**Test.** `tests/rank/test_take_over.py::test_a_checkpoint_is_not_left_for_a_later_request`

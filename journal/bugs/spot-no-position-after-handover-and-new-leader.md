@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** The leader tells the spare's agent, which then no longer reports its ranks as new. If the leader dies before the test has ended, the rest of that step still has no position.
 
-**Test.** `tests/simulation/test_long_steps.py::test_a_tested_successor_saves_its_position_under_the_next_leader`
+**Test.** `tests/simulation/test_long_steps.py::test_a_tested_successor_saves_its_checkpoint_under_the_next_leader`

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** That work counts too.
 
-**Test.** `tests/cluster/test_position_saver.py`
+**Test.** `tests/cluster/test_checkpoint_saver.py`

@@ -11,4 +11,4 @@ State: fixed
 **Fix.** The wait leaves out the slots of runs that this one cannot displace. It also asks for the position's ranks on each machine, and not only for their sum:
 a run that had enough slots on fewer machines dropped its position too. The wait is still no longer than the saved work.
 
-**Test.** `tests/cluster/test_seating.py::test_a_run_beside_another_waits_for_the_ranks_of_its_position` and `test_a_run_waits_for_as_many_machines_as_saved_its_position`
+**Test.** `tests/cluster/test_seating.py::test_a_run_beside_another_waits_for_the_ranks_of_its_checkpoint` and `test_a_run_waits_for_as_many_machines_as_saved_its_checkpoint`

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** Agents [make the copies](../two-homes.md), so any machine with slots can take one.
 
-**Test.** `tests/cluster/test_saved_positions.py::test_a_position_outlives_the_only_machine_of_its_run`
+**Test.** `tests/cluster/test_checkpoints.py::test_a_checkpoint_outlives_the_only_machine_of_its_run`

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** The roster, which agents keep for the next leader, carries the speeds.
 
-**Test.** `tests/cluster/test_seating.py::test_adopted_ranks_save_their_position_with_the_speeds_of_their_launch`
+**Test.** `tests/cluster/test_seating.py::test_adopted_ranks_save_their_checkpoint_with_the_speeds_of_their_launch`

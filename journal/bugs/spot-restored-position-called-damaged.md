@@ -11,4 +11,4 @@ Without a position, the first step after such a proof could be neither saved nor
 
 **Fix.** A request's length is foretold only from one of its own kind. A restored one is always recorded, and so is each stage of a simulation.
 
-**Test.** `tests/cluster/test_saved_positions.py::test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines`
+**Test.** `tests/cluster/test_checkpoints.py::test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines`

@@ -22,4 +22,4 @@ It also gives a notice of only 3 s, in which the ranks must reach a pause point 
 
 So it is no regression: on shared cores that notice is too short for a save, and the step begins again, as the manual says.
 
-**Test.** `tests/cluster/test_waiting_simulations.py::test_a_position_after_an_unsaved_stage_outlives_a_disk`
+**Test.** `tests/cluster/test_waiting_simulations.py::test_a_checkpoint_after_an_unsaved_stage_outlives_a_disk`

@@ -131,8 +131,8 @@ def test_unequal_shares_find_their_machines_and_hold_no_more():
     assert (second.counts, third.counts) == ({}, {"wide": 1})
 
 
-def test_a_job_takes_the_machines_with_its_position_even_if_they_are_slow_or_have_failed():
-    claim = Claim(position_holders={"n2", "n3"})
+def test_a_job_takes_the_machines_with_its_checkpoint_even_if_they_are_slow_or_have_failed():
+    claim = Claim(checkpoint_holders={"n2", "n3"})
     claim.ask(Demand(2, 1, 1))
     allocate([claim], MACHINES, {"n2": 1}, {"n3": 2.0})
     assert claim.counts == {"n2": 1, "n3": 1}

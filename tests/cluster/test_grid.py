@@ -11,8 +11,8 @@ from qshard.cluster.protocol.options import Options
 from qshard.compiler import rounding
 from qshard.model import reference
 from qshard.model.problem import Problem
+from tests.cluster.test_checkpoints import ForcedSave, lose_with_its_disk, went_on
 from tests.cluster.test_replacing import Spot
-from tests.cluster.test_saved_positions import ForcedSave, lose_with_its_disk, went_on
 from tests.support.clusters import ADAM, fingerprint, said, steps_in, until_step
 from tests.support.commands import SmallProblem, qshard_json
 from tests.support.etcd import eventually
@@ -30,7 +30,7 @@ def problem_of(storage):
 
 
 @pytest.mark.parametrize("storage", ["full", "sector"])
-def test_a_handover_a_position_and_a_lost_machine_change_no_bit(storage, standing, arm):
+def test_a_handover_a_checkpoint_and_a_lost_machine_change_no_bit(storage, standing, arm):
     spot, (problem, params) = Spot(standing), problem_of(storage)
     client, options = spot.client, Options(ranks=2, threads=1, storage=storage, rounding="grid")
 

@@ -14,9 +14,9 @@ from qshard.forecast.memory import Memory
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
+from tests.cluster.test_checkpoints import ForcedSave, lose_with_its_disk, went_on
 from tests.cluster.test_measured_speeds import change_lease
 from tests.cluster.test_replacing import Spot
-from tests.cluster.test_saved_positions import ForcedSave, lose_with_its_disk, went_on
 from tests.compiler.pinned import excitations
 from tests.rank import test_half_storage as half_storage
 from tests.support import clusters
@@ -57,7 +57,7 @@ def need_of(problem):
 
 
 @pytest.mark.parametrize("storage", ["full", pytest.param("sector", marks=pytest.mark.slow)])
-def test_a_handover_a_position_and_machines_without_room_change_no_bit(storage, standing, arm):
+def test_a_handover_a_checkpoint_and_machines_without_room_change_no_bit(storage, standing, arm):
     """The run to compare with has one machine, and keeps nothing."""
     spot, problem = on_slow_links(Spot(standing)), problem_of(storage)
     client, cluster = spot.client, spot.cluster

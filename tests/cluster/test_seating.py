@@ -1,4 +1,4 @@
-"""A launch leaves whole machines idle as spares, and fits the run's saved position."""
+"""A launch leaves whole machines idle as spares, and fits the run's checkpoint."""
 
 import time
 from collections import Counter
@@ -11,9 +11,9 @@ from qshard.cluster.coordinator.assignment import Offer
 from qshard.cluster.coordinator.claim import Claim, Demand
 from qshard.cluster.coordinator.seating import Seating
 from qshard.forecast.measured import speeds_at
+from tests.cluster.test_checkpoints import ForcedSave, finish, lose_with_its_disk, went_on
 from tests.cluster.test_measured_speeds import change_lease
 from tests.cluster.test_replacing import Spot
-from tests.cluster.test_saved_positions import ForcedSave, finish, lose_with_its_disk, went_on
 from tests.support.clusters import assert_matches_reference_run, descendant, said, train, until
 from tests.support.etcd import eventually
 
@@ -60,7 +60,7 @@ def test_spare_slots_lie_on_an_idle_machine_that_takes_ranks_over(standing, arm)
     assert_matches_reference_run(spot.client, "a", events)
 
 
-def test_a_position_keeps_its_counts_though_more_machines_are_free(standing, arm):
+def test_a_checkpoint_keeps_its_counts_though_more_machines_are_free(standing, arm):
     spot, save = Spot(standing, slots=2), ForcedSave(arm, step=2, phase="backward")
     spot.train(2)
     descendant(save.make().pid).kill()
@@ -68,7 +68,7 @@ def test_a_position_keeps_its_counts_though_more_machines_are_free(standing, arm
     assert went_on(spot.client) == [True]
 
 
-def test_a_run_that_was_short_of_ranks_uses_its_position_before_it_grows(standing, arm):
+def test_a_run_that_was_short_of_ranks_uses_its_checkpoint_before_it_grows(standing, arm):
     spot, save = Spot(standing, slots=2, spares=0), ForcedSave(arm, step=2, phase="backward")
     spot.client.drain("n2")
     events = train(spot.client, "a", 6, ranks=4)
@@ -79,7 +79,7 @@ def test_a_run_that_was_short_of_ranks_uses_its_position_before_it_grows(standin
     assert went_on(spot.client) == [True] and said(seen, "started")[-1].startswith("4 ranks")
 
 
-def test_a_restarted_cluster_waits_for_a_late_node_of_the_position(standing, arm):
+def test_a_restarted_cluster_waits_for_a_late_node_of_the_checkpoint(standing, arm):
     spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="backward")
     spot.train(2)
     save.make()
@@ -93,7 +93,7 @@ def test_a_restarted_cluster_waits_for_a_late_node_of_the_position(standing, arm
     assert went_on(spot.client) == [True]
 
 
-def test_adopted_ranks_save_their_position_with_the_speeds_of_their_launch(standing, arm):
+def test_adopted_ranks_save_their_checkpoint_with_the_speeds_of_their_launch(standing, arm):
     spot, speeds = Spot(standing, spares=0), speeds_at(0.01, 0.05)
     spot.cluster.kill(0)
     change_lease(spot.cluster, speeds=speeds, measured_at=time.time())
@@ -105,7 +105,7 @@ def test_adopted_ranks_save_their_position_with_the_speeds_of_their_launch(stand
     spot.seen += until(spot.events, lambda event: getattr(event, "kind", "") == "adopted")
     held.resume()
     hung = descendant(save.make().pid)
-    assert spot.client.look_up("a")[1].saved_position.speeds == codec.encode(speeds)
+    assert spot.client.look_up("a")[1].checkpoint.speeds == codec.encode(speeds)
     hung.kill()
     finish(spot)
     assert went_on(spot.client) == [True]
@@ -122,7 +122,7 @@ def lose_a_machine_after_a_save(standing, arm, **options):
 
 
 @pytest.mark.parametrize(("min_ranks", "state"), [(1, "queued"), (2, "refused")])
-def test_a_run_that_lacks_the_ranks_of_its_position_lets_others_pass(
+def test_a_run_that_lacks_the_ranks_of_its_checkpoint_lets_others_pass(
     standing, arm, min_ranks, state
 ):
     spot = lose_a_machine_after_a_save(standing, arm, min_ranks=min_ranks)
@@ -133,7 +133,7 @@ def test_a_run_that_lacks_the_ranks_of_its_position_lets_others_pass(
     assert went_on(spot.client) == [True]
 
 
-def test_a_run_beside_another_waits_for_the_ranks_of_its_position(standing, arm):
+def test_a_run_beside_another_waits_for_the_ranks_of_its_checkpoint(standing, arm):
     spot = Spot(standing)
     hung = arm("job_server.open", "hang")
     train(spot.client, "other", 1, ranks=1)
@@ -148,7 +148,7 @@ def test_a_run_beside_another_waits_for_the_ranks_of_its_position(standing, arm)
     assert went_on(spot.client) == [True]
 
 
-def test_a_run_waits_for_as_many_machines_as_saved_its_position(standing, arm):
+def test_a_run_waits_for_as_many_machines_as_saved_its_checkpoint(standing, arm):
     """The machine that is left has slots for both ranks."""
     spot, save = Spot(standing, slots=2, spares=0), ForcedSave(arm, step=2, phase="backward")
     events = train(spot.client, "a", 2, ranks=2)

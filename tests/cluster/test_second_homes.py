@@ -16,8 +16,8 @@ from faultlab.rig.live_files import found_in
 from qshard.cluster.coordinator.homes import Homes
 from qshard.storage.saved_files import files_of_entry
 from qshard.wire import clock
+from tests.cluster.test_checkpoints import lose_with_its_disk
 from tests.cluster.test_exact_runs import LATTICE, PATIENT, bits_of
-from tests.cluster.test_saved_positions import lose_with_its_disk
 from tests.support.clusters import descendant, said, train
 from tests.support.etcd import eventually
 

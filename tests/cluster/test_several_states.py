@@ -6,14 +6,16 @@ from functools import partial
 import pytest
 
 import qshard
+from tests.cluster.test_checkpoints import ForcedSave, went_on
 from tests.cluster.test_durable_jobs import bits_of
 from tests.cluster.test_replacing import Spot
-from tests.cluster.test_saved_positions import ForcedSave, went_on
 from tests.support.clusters import descendant, said
 
 
 @pytest.mark.parametrize("relaxes", [False, True])
-def test_a_handover_a_position_and_damage_in_the_middle_start_change_no_bit(relaxes, standing, arm):
+def test_a_handover_a_checkpoint_and_damage_in_the_middle_start_change_no_bit(
+    relaxes, standing, arm
+):
     spot = Spot(standing)
     molecule = qshard.load_molecule("Li 0 0 0; H 0 0 2.4", active_space=(2, 5), irrep="A1")
     options = {"ranks": 2, "threads": 1, "exact": False, "cluster": spot.cluster.path}

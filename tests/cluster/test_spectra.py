@@ -6,9 +6,9 @@ import pytest
 
 import qshard
 from tests.api.test_spectra import CHAIN, bits
+from tests.cluster.test_checkpoints import ForcedSave, lose_with_its_disk, went_on
 from tests.cluster.test_own_training import two_machines  # noqa: F401
 from tests.cluster.test_replacing import Spot
-from tests.cluster.test_saved_positions import ForcedSave, lose_with_its_disk, went_on
 from tests.support.clusters import said
 from tests.support.losses import CIRCUIT, HUBBARD, START
 
@@ -49,7 +49,7 @@ def test_a_step_that_unseen_damage_has_changed_is_computed_again(two_machines, a
     assert bits(hit) == bits(twin)
 
 
-def test_a_recurrence_goes_on_from_a_position_inside_its_step(standing, arm):
+def test_a_recurrence_goes_on_from_a_checkpoint_inside_its_step(standing, arm):
     spot = Spot(standing)
     where = {"ranks": 2, "min_ranks": 2, "threads": 1, "cluster": spot.cluster.path}
     given = {"hamiltonian": HUBBARD, "orbitals": [0, 1], "steps": 30, **where}

@@ -29,7 +29,7 @@ from qshard.storage.register import Register
 from qshard.storage.store.folder import RESERVE_BYTES, RESERVE_FILE
 from qshard.storage.store.opening import open_bucket
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
-from tests.cluster.test_saved_positions import ForcedSave, went_on
+from tests.cluster.test_checkpoints import ForcedSave, went_on
 from tests.support.clusters import (
     ENDLESS,
     StandingCluster,
@@ -175,7 +175,7 @@ def is_turned_away(leader):
     return True
 
 
-def test_a_step_goes_on_from_its_position_when_all_machines_are_new(cluster, arm):
+def test_a_step_goes_on_from_its_checkpoint_when_all_machines_are_new(cluster, arm):
     cluster.start(0, 1)
     save = ForcedSave(arm, step=2, phase="hamiltonian")
     events = train(cluster.client, "a", 3, ranks=2, min_ranks=2)

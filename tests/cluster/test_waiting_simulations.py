@@ -1,4 +1,4 @@
-"""`simulate --run` outlasts the loss of its machines, and keeps the work of its position."""
+"""`simulate --run` outlasts the loss of its machines, and keeps the work of its checkpoint."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,8 +12,8 @@ from qshard.cluster.protocol.options import Options
 from qshard.errors import RefusedError
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Prepare
+from tests.cluster.test_checkpoints import ForcedSave, lose_with_its_disk, went_on
 from tests.cluster.test_replacing import Spot
-from tests.cluster.test_saved_positions import ForcedSave, lose_with_its_disk, went_on
 from tests.support.clusters import LENIENT, descendant, said, small_problem
 from tests.support.etcd import eventually
 
@@ -45,7 +45,7 @@ def test_a_started_simulation_waits_for_machines(standing, arm, comes_back):
             assert isinstance(result.exception(), RefusedError)
 
 
-def test_a_position_after_an_unsaved_stage_outlives_a_disk(standing, arm):
+def test_a_checkpoint_after_an_unsaved_stage_outlives_a_disk(standing, arm):
     spot, heard = Spot(standing), []
     wanted = simulate(spot.cluster, "twin", [], 2)
     slow_save = arm("shard.writing", "pause", rank=0)

@@ -24,7 +24,7 @@ RUNS = {
     6: ("relaxed-water", "adam-from-zero"),
 }
 """By format. The first was at its `stored_steps`, on the way to its `steps`.
-Since format 5 it has a saved position in the next step, and the second has unequal shares."""
+Since format 5 it has a checkpoint in the next step, and the second has unequal shares."""
 FOLDER_MARK = "@FOLDER@"
 """Stands for the cluster's folder in the stored cluster file."""
 

@@ -1,4 +1,4 @@
-"""A cluster of release 0.4.0 with a fork, a finished search and a position in optimised orbitals.
+"""A cluster of release 0.4.0 with a fork, a finished search and a checkpoint in optimised orbitals.
 
 Its archive is evidence, so never make it again. It was written with that release's Python by:
 
@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from qshard import __version__, faults
-from tests.cluster.test_saved_positions import ForcedSave
+from tests.cluster.test_checkpoints import ForcedSave
 from tests.compat import clusters, runs
 from tests.compat.store_clusters import write_archive
 from tests.support.commands import QSHARD, qshard, qshard_json

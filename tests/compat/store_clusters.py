@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from qshard import faults
-from tests.cluster.test_saved_positions import ForcedSave
+from tests.cluster.test_checkpoints import ForcedSave
 from tests.compat import clusters, runs
 from tests.support.commands import QSHARD, qshard
 

@@ -55,8 +55,8 @@ SINCE_THE_LAST_RELEASE = """
     ResponseRecord ResponseSettings RunEntry.other_plans Origin Plan.origin Problem.origin
     EigenSearch.weights PastMoves SearchRound SearchProgress.round Start.kept
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
-    RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
-    CountedModes LentPass LentStop Plan.is_mirrored SavedPosition.spare_bytes
+    RunEntry.audit Checkpoint.earlier_seconds SearchRecord.is_provisional
+    CountedModes LentPass LentStop Plan.is_mirrored Checkpoint.spare_bytes
     MergedRotations SectorShearPass
     Phase.roundings Plan.grid PlannedGrid Point.rounding_bound Rounding StepRecord.rounding_bound
     StepRecord.wire_bytes

@@ -11,7 +11,7 @@ import pytest
 import qshard
 from qshard import faults, formats
 from qshard.cluster.client import Client
-from tests.cluster.test_saved_positions import went_on
+from tests.cluster.test_checkpoints import went_on
 from tests.support.clusters import ENDLESS, are_gone, fingerprint, said, small_problem
 from tests.support.commands import SmallProblem, qshard_json
 from tests.support.slurm import Slurm, wait_until

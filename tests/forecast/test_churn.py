@@ -40,10 +40,10 @@ def test_a_notice_that_is_too_short_is_as_good_as_none():
     assert churn_of(losses_per_hour=100, notice_s=needed_s).committed_s < 0.7 * failing.committed_s
 
 
-def test_positions_are_saved_only_against_losses_without_notice():
-    assert churn_of(600, losses_per_hour=6).positions == 0
+def test_checkpoints_are_saved_only_against_losses_without_notice():
+    assert churn_of(600, losses_per_hour=6).checkpoints == 0
     unwarned = churn_of(600, losses_per_hour=6, notice_s=0)
-    assert unwarned.positions > 1 and unwarned.committed_s < 0.7 * (math.e - 1) * 600
+    assert unwarned.checkpoints > 1 and unwarned.committed_s < 0.7 * (math.e - 1) * 600
 
 
 @pytest.mark.parametrize(("losses_per_hour", "burst"), [(16, 1), (16, 4), (200, 1), (20_000, 1)])

@@ -19,7 +19,7 @@ from qshard.placement.moves import PassRange
 from qshard.placement.placement import place
 from qshard.placement.schedule import phases as scheduling
 from qshard.placement.schedule.tasks import SendPiece, Wait
-from qshard.rank.position import RankPosition
+from qshard.rank.checkpoint import RankCheckpoint
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes, DensityMatrices
 from qshard.rank.requests import Evaluate, Grow, Operate, Outcome, Prepare, Step
@@ -62,19 +62,21 @@ class Relay:
                 self.worker, self.handovers = Worker(*self._arguments), self.handovers + 1
                 self.worker._state.schedules = arranged  # That would be most of the time.
                 self.worker.stand_by()
-                self.worker.take_over(self._position, self._arrive)
+                self.worker.take_over(self._checkpoint, self._arrive)
 
     def _leave(self):
-        self._position = codec.decode(codec.encode(self.worker.position()), RankPosition)
-        self._vectors = [vector.copy() for vector in self.worker.vectors[: self._position.vectors]]
-        self._fingerprint = self.worker.fingerprint(self._position.vectors)
+        self._checkpoint = codec.decode(codec.encode(self.worker.checkpoint()), RankCheckpoint)
+        self._vectors = [
+            vector.copy() for vector in self.worker.vectors[: self._checkpoint.vectors]
+        ]
+        self._fingerprint = self.worker.fingerprint(self._checkpoint.vectors)
         raise Left
 
     def _arrive(self):
         with self.worker.pausing():
             for own, given in zip(self.worker.vectors, self._vectors, strict=False):
                 own[:] = given
-            assert self.worker.fingerprint(self._position.vectors) == self._fingerprint
+            assert self.worker.fingerprint(self._checkpoint.vectors) == self._fingerprint
 
 
 @cache
@@ -220,7 +222,7 @@ def test_work_that_the_record_lacks_is_not_handed_over(tmp_path):
         on_one_rank("wide rotation", act)
 
 
-def test_a_successor_s_windows_change_nothing_in_the_checksummed_position():
+def test_a_successor_s_windows_change_nothing_in_the_checksummed_checkpoint():
     def act(_, mesh, __):
         given = mesh.exchanger.choices._replace(windows={1: vars(Window())})
         mesh.exchanger.choices, before = given, codec.encode(given)
@@ -230,13 +232,13 @@ def test_a_successor_s_windows_change_nothing_in_the_checksummed_position():
     assert on_one_rank("wide rotation", act)
 
 
-def test_a_position_is_not_left_for_a_later_request(tmp_path):
+def test_a_checkpoint_is_not_left_for_a_later_request(tmp_path):
     def act(program, mesh, params):
         relay = Relay(program, mesh, tmp_path)
         with pytest.raises(Left):
             relay.worker.handle(Prepare(params))
         successor = Worker(*relay._arguments)
-        successor.take_over(relay._position, int)
+        successor.take_over(relay._checkpoint, int)
         successor.handle(Prepare(params), is_recorded=False)
 
     with pytest.raises(AttemptError, match="cannot go on from a position"):

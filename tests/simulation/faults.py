@@ -252,7 +252,7 @@ class SpotFaults(Faults):
 
 
 class SilentLosses(SpotFaults):
-    """Machines also vanish with their disks, so often that saving positions pays."""
+    """Machines also vanish with their disks, so often that saving checkpoints pays."""
 
     def __init__(self, cluster, calm_at):
         super().__init__(cluster, calm_at)

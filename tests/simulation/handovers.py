@@ -51,13 +51,13 @@ class HandoverStages:
                 self._comply_after(0.2 * rng.random())
             case orders.SavePosition():
                 assert self.is_paused
-                self._comply_after(0.3 * rng.random(), codec.encode(server.save_position(order)))
+                self._comply_after(0.3 * rng.random(), codec.encode(server.save_checkpoint(order)))
             case orders.RestorePosition():
                 self.restoring = order.saved
                 server.go_on()
 
     def restore(self):
-        report, self.restoring = self._server.restore_position(self.restoring), None
+        report, self.restoring = self._server.restore_checkpoint(self.restoring), None
         self._comply_after(0.3 * self._cluster.world.rng.random(), codec.encode(report))
 
     def halt(self):

@@ -12,9 +12,9 @@ from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import cluster_file
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
 from tests.simulation import bucket
+from tests.simulation.checkpoints import OwnDiskSettings, StandInDisks
 from tests.simulation.etcd import Line, Store
 from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess, StandInCopier
-from tests.simulation.positions import OwnDiskSettings, StandInDisks
 from tests.simulation.ranks import StandInForkServer
 from tests.simulation.world import Killed
 

@@ -20,12 +20,12 @@ from qshard.forecast.measured import RankProbe
 from qshard.numerics.checksums import hash_of
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Values
-from qshard.rank.requests import Grow, Grown, Outcome, PositionReply, Prepare, Probe, Report, Step
+from qshard.rank.requests import CheckpointReply, Grow, Grown, Outcome, Prepare, Probe, Report, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name
+from tests.simulation.checkpoints import write_file
 from tests.simulation.handovers import HandoverStages
-from tests.simulation.positions import write_file
 
 _QUBITS = 12
 _STEPS_PER_ROUND = 2
@@ -71,7 +71,7 @@ class Mesh:
         self.size, self.servers, self.dead_ranks = size, [], ()
         self.left_s = self.ends_at = 0.0
         self.is_damaged = self.keeps_work = False
-        """A request that was paused or restored for a position needs only the time that is left."""
+        """A request that was paused or restored for a checkpoint needs only the time left."""
 
     @property
     def _can_pause(self):
@@ -145,21 +145,21 @@ class StandInJobServer(JobServerMonitor):
     def newcomers_in(self, request):
         return self.node.cluster.newcomers[self._problem, self.launch.epoch, request.step]
 
-    def save_position(self, order):
+    def save_checkpoint(self, order):
         self._mesh.keeps_work = True
         return self.node.cluster.disks.save(self, order, self._work[0].request, self._point)
 
-    def restore_position(self, saved):
+    def restore_checkpoint(self, saved):
         assert not self._work
         if not (snapshot := self.node.cluster.disks.restore(self, saved)):
-            return PositionReply("a file is lost")
+            return CheckpointReply("a file is lost")
         self._point, self._mesh.left_s, self._mesh.keeps_work = (
             snapshot.point,
             snapshot.left_s,
             True,
         )
         self._mesh.is_damaged = snapshot.is_damaged
-        return PositionReply(request=snapshot.request)
+        return CheckpointReply(request=snapshot.request)
 
     def take_activity(self):
         return orders.JobActivity(advanced=bool(getattr(self, "_timer", None)))

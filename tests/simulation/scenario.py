@@ -10,7 +10,7 @@ from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
-from qshard.cluster.coordinator import audits, durable_job, handover, positions
+from qshard.cluster.coordinator import audits, checkpoints, durable_job, handover
 from tests.simulation.etcd import written_key
 from tests.simulation.faults import Faults, SilentLosses, SpotFaults, StoreFaults
 from tests.simulation.judge import Judge, judge_decision
@@ -22,10 +22,10 @@ FIRST_STEERED_SEED = 16_000
 """From this one on there are also two `Steerer`s."""
 FIRST_SPOT_SEED = 100_000
 """From this one on there are more workers instead, which are withdrawn with notice."""
-FIRST_POSITION_SEED = 200_000
+FIRST_CHECKPOINT_SEED = 200_000
 """From this one on steps are longer, machines vanish with their disks, and runs keep spares."""
 FIRST_MIXED_SEED = 1_000_000
-"""From this one on `Steerer`s meet handovers, and with odd seeds also positions."""
+"""From this one on `Steerer`s meet handovers, and with odd seeds also checkpoints."""
 FIRST_STORE_SEED = 2_000_000
 """From this one on the cluster lives in a bucket. Every fourth seed is otherwise like the last."""
 _CALM_AT_S, _SPOT_CALM_AT_S = 50, 30
@@ -85,14 +85,14 @@ def simulate(seed):
         on_one_core(),
         _isolated(world),
         patch.object(handover, "fault_point") as at_stage,
-        patch.object(positions, "fault_point", at_stage),
+        patch.object(checkpoints, "fault_point", at_stage),
         patch.object(durable_job, "_WORK_PER_REHEARSAL", 0),  # These runs have only a few steps.
         patch.object(audits, "STEPS_PER_AUDIT", 5),
     ):
         at_stage.return_value = False
         is_spot, is_mixed = seed >= FIRST_SPOT_SEED, seed >= FIRST_MIXED_SEED
         steerers = 2 * (is_mixed or FIRST_STEERED_SEED <= seed < FIRST_SPOT_SEED)
-        loses_disks = seed % 2 == 1 if is_mixed else seed >= FIRST_POSITION_SEED
+        loses_disks = seed % 2 == 1 if is_mixed else seed >= FIRST_CHECKPOINT_SEED
         if (in_store := seed >= FIRST_STORE_SEED) and seed % 4 < 3:
             is_spot, loses_disks, steerers = False, False, seed % 4
         _play(world, folder, steerers, is_spot and at_stage, loses_disks, in_store)
@@ -136,7 +136,7 @@ def _play(world, folder, steerers, at_stage, loses_disks, in_store):
         if b"/cluster/" not in written_key(request):
             judge.audit()
             for run, entry in judge.entries.items():
-                cluster.disks.check_position(run, entry)
+                cluster.disks.check_checkpoint(run, entry)
         faults.after_write()
 
     cluster.store.after_write = after_write

@@ -127,7 +127,7 @@ def test_the_history_names_the_machines_that_fall_silent_with_the_leader(tmp_pat
         assert {*re.findall(r"\bn\d", message)} == {f"n{scene.nodes.index(w)}" for w in workers}
 
 
-def test_a_tested_successor_saves_its_position_under_the_next_leader(tmp_path, monkeypatch):
+def test_a_tested_successor_saves_its_checkpoint_under_the_next_leader(tmp_path, monkeypatch):
     monkeypatch.setattr(handovers, "rehearsal_result", lambda _: b"alike")
     with training(tmp_path) as scene:
         assert scene.world.run_until(lambda: scene.run.step, scene.world.now + 2000)
@@ -142,7 +142,7 @@ def test_a_tested_successor_saves_its_position_under_the_next_leader(tmp_path, m
         scene.until("s of a step, in", within_s=60)
 
 
-def test_positions_are_saved_only_once_machines_are_lost_and_do_not_pile_up(tmp_path):
+def test_checkpoints_are_saved_only_once_machines_are_lost_and_do_not_pile_up(tmp_path):
     with training(tmp_path) as scene:
         let_pass(scene.world, 100)
         assert not scene.world.counts["saved position"]
@@ -186,13 +186,13 @@ def test_idle_coordinators_stay_until_the_ranks_of_an_ending_allocation_have_sav
             node.give_notice(90)
         let_pass(scene.world, 8)
         assert not any(node.processes for node in scene.nodes)
-        assert scene.run.entry.saved_position.work_seconds > 19
+        assert scene.run.entry.checkpoint.work_seconds > 19
         for node in scene.nodes:
             node.boot()
         scene.until("goes on from a saved position", within_s=30)
 
 
-def test_a_machine_that_joins_while_the_run_is_placed_saves_its_position(tmp_path, monkeypatch):
+def test_a_machine_that_joins_while_the_run_is_placed_saves_its_checkpoint(tmp_path, monkeypatch):
     async def ask_slowly(sizer, job, machines, order):
         if order.ranks == 1:
             scene.world.note("placing")
@@ -244,7 +244,7 @@ def test_a_handover_that_is_pending_as_a_proof_ends_says_what_it_costs(tmp_path,
         scene.until("ranks moved", within_s=60)
 
 
-def test_a_run_with_a_position_is_placed_by_the_speeds_that_it_had(tmp_path, monkeypatch):
+def test_a_run_with_a_checkpoint_is_placed_by_the_speeds_that_it_had(tmp_path, monkeypatch):
     place, speeds = StandInJobServer._placed, []
     monkeypatch.setattr(
         StandInJobServer, "_placed", lambda *given: speeds.append(given[1].speeds) or place(*given)

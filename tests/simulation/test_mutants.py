@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import qshard
-from tests.simulation.scenario import FIRST_POSITION_SEED, FIRST_SPOT_SEED, FIRST_STEERED_SEED
+from tests.simulation.scenario import FIRST_CHECKPOINT_SEED, FIRST_SPOT_SEED, FIRST_STEERED_SEED
 
 _ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE = {
     "storage/etcd/ledger.py": {"checked_name(NESTED + identity)": "NESTED"},
@@ -86,9 +86,9 @@ def test_a_successor_that_is_trusted_untested_is_found(tmp_path):
     assert_is_found(tmp_path, edits, "an untested machine computed", FIRST_SPOT_SEED)
 
 
-_POSITIONS_OUTLIVE_THEIR_STEP = {
-    "storage/advance.py": {'fields["saved_position"] = None': "pass"},
-    "cluster/coordinator/positions.py": {"if saved.inputs != inputs_of(": "if not inputs_of("},
+_CHECKPOINTS_OUTLIVE_THEIR_STEP = {
+    "storage/advance.py": {'fields["checkpoint"] = None': "pass"},
+    "cluster/coordinator/checkpoints.py": {"if saved.inputs != inputs_of(": "if not inputs_of("},
 }
 _EVERY_MACHINE_IS_TRUSTED = {
     "cluster/coordinator/rank_group.py": {"verdicts = self.newcomers.values()": "verdicts = ()"}
@@ -98,13 +98,13 @@ _EVERY_MACHINE_IS_TRUSTED = {
 @pytest.mark.parametrize(
     ("edits", "problem"),
     [
-        (_POSITIONS_OUTLIVE_THEIR_STEP, "a position of another step"),
+        (_CHECKPOINTS_OUTLIVE_THEIR_STEP, "a position of another step"),
         pytest.param(_EVERY_MACHINE_IS_TRUSTED, "work of an untested", marks=pytest.mark.slow),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
-def test_a_position_that_must_not_be_used_is_found(tmp_path, edits, problem):
-    assert_is_found(tmp_path, edits, problem, FIRST_POSITION_SEED)
+def test_a_checkpoint_that_must_not_be_used_is_found(tmp_path, edits, problem):
+    assert_is_found(tmp_path, edits, problem, FIRST_CHECKPOINT_SEED)
 
 
 def assert_is_found(tmp_path, edits, problem, first_seed):

@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.scenario import (
+    FIRST_CHECKPOINT_SEED,
     FIRST_MIXED_SEED,
-    FIRST_POSITION_SEED,
     FIRST_SPOT_SEED,
     FIRST_STEERED_SEED,
     simulate,
@@ -57,8 +57,8 @@ def test_machines_that_are_withdrawn_break_no_promise():
     assert counts["fault at PauseAt"]
 
 
-def test_saved_positions_and_ready_spares_break_no_promise():
-    seeds = range(FIRST_POSITION_SEED, FIRST_POSITION_SEED + SEEDS_PER_TEST)
+def test_checkpoints_and_ready_spares_break_no_promise():
+    seeds = range(FIRST_CHECKPOINT_SEED, FIRST_CHECKPOINT_SEED + SEEDS_PER_TEST)
     outcomes = {seed: simulate(seed) for seed in seeds}
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
     counts = sum((found.counts for found in outcomes.values()), Counter())
@@ -66,7 +66,7 @@ def test_saved_positions_and_ready_spares_break_no_promise():
     assert counts["checked position"] >= 10
 
 
-def test_changes_that_meet_handovers_and_positions_break_no_promise():
+def test_changes_that_meet_handovers_and_checkpoints_break_no_promise():
     seeds = range(FIRST_MIXED_SEED, FIRST_MIXED_SEED + SEEDS_PER_TEST)
     outcomes = {seed: simulate(seed) for seed in seeds}
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}

@@ -22,18 +22,18 @@ from qshard.model.relaxation import OrbitalStart
 from qshard.numerics.checksums import Checksum
 from qshard.numerics.custody import Custody, ValueChecksum, hash_on_arrival
 from qshard.optimizers.state import join_blocks
-from qshard.rank import answers, growing, position_store, saving
+from qshard.rank import answers, checkpoint_store, growing, saving
 from qshard.rank import worker as worker_module
 from qshard.rank.algebra.trips import VectorTrip
+from qshard.rank.checkpoint import RankCheckpoint
+from qshard.rank.checkpoint_store import CheckpointStore
 from qshard.rank.executor import Executor
-from qshard.rank.position import RankPosition
-from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
-from qshard.rank.requests import PositionReply, Report, Step
+from qshard.rank.requests import CheckpointReply, Report, Step
 from qshard.rank.state import LocalState
 from qshard.rank.worker import Worker
-from qshard.storage.position_files import PositionReader
-from qshard.storage.saved_position import SavedPosition
+from qshard.storage.checkpoint import Checkpoint
+from qshard.storage.checkpoint_files import CheckpointReader
 from tests.support.meshes import run_on_mesh
 from tests.support.searches import OPERATIONS
 
@@ -46,8 +46,8 @@ LONG_CALLS = (
     (answers, "_read"),
     (growing, "grown_plan"),
     (worker_module, "update"),
-    (position_store, "write_position"),
-    (PositionReader, "read_vectors"),
+    (checkpoint_store, "write_checkpoint"),
+    (CheckpointReader, "read_vectors"),
     (Worker, "stand_by"),
 )
 """Those in which a rank spends its time, or waits for others."""
@@ -144,7 +144,7 @@ class _Missed(Exception):
 class Trial:
     """Serves requests on one of a mesh's ranks, with one strike. The last of several is not struck.
 
-    With `moves`, which is "handover" or "position", all ranks go on in new workers at the first
+    With `moves`, which is "handover" or "checkpoint", all ranks go on in new workers at the first
     pause point after the strike. They also do so once in the last struck request, so that what a
     move holds is struck too.
     """
@@ -194,7 +194,7 @@ class Trial:
                 request = self._restore()
             else:
                 self.worker.stand_by()
-                self.worker.take_over(self._position, self._arrive)
+                self.worker.take_over(self._checkpoint, self._arrive)
 
     def _after_a_moment(self, function):
         def call(*arguments, **options):
@@ -221,9 +221,9 @@ class Trial:
         if self._moves == "position":
             self._save()
         else:
-            self._position = codec.decode(codec.encode(worker.position()), RankPosition)
-            self._vectors = [vector.copy() for vector in worker.vectors[: self._position.vectors]]
-            self._fingerprint = worker.fingerprint(self._position.vectors)
+            self._checkpoint = codec.decode(codec.encode(worker.checkpoint()), RankCheckpoint)
+            self._vectors = [vector.copy() for vector in worker.vectors[: self._checkpoint.vectors]]
+            self._fingerprint = worker.fingerprint(self._checkpoint.vectors)
         worker._state.custody = Custody()  # A real rank is killed, and makes no more checks.
         raise _Left
 
@@ -231,18 +231,18 @@ class Trial:
         with self.worker.pausing():
             for own, given in zip(self.worker.vectors, self._vectors, strict=False):
                 own[:] = given
-            if self.worker.fingerprint(self._position.vectors) != self._fingerprint:
+            if self.worker.fingerprint(self._checkpoint.vectors) != self._fingerprint:
                 raise CorruptionError("the successor holds other values")
 
     @property
     def _store(self):
-        return PositionStore(self.worker, self._mesh, self._folder / f"position-{self._pauses}")
+        return CheckpointStore(self.worker, self._mesh, self._folder / f"position-{self._pauses}")
 
     def _save(self):
-        replies = self._gather(self._store.save(self._request), PositionReply)
+        replies = self._gather(self._store.save(self._request), CheckpointReply)
         if problems := [reply.problem for reply in replies if reply.problem]:
             raise CorruptionError(problems[0])
-        self._saved = SavedPosition(
+        self._saved = Checkpoint(
             folder="",
             inputs="",
             arrangement=replies[0].arrangement,
@@ -255,7 +255,7 @@ class Trial:
 
     def _restore(self):
         """Return the request that the files hold, which the leader sends in place of its own."""
-        first, *_ = self._gather(self._store.restore(self._saved), PositionReply)
+        first, *_ = self._gather(self._store.restore(self._saved), CheckpointReply)
         if first.problem:
             raise CorruptionError(first.problem)
         return first.request

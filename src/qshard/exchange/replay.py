@@ -69,7 +69,7 @@ class Replay:
         self._is_recording = False
 
     def require_nothing_to_play(self) -> None:
-        """Refuse a request that cannot reach the position which the rank has taken over."""
+        """Refuse a request that cannot reach the checkpoint which the rank has taken over."""
         if self._unplayed:
             raise AttemptError("a request without pause points cannot go on from a position")
 

@@ -4,8 +4,8 @@ import math
 from statistics import NormalDist
 from typing import NamedTuple
 
+from qshard.forecast.checkpoints import checkpoints_per_step, expected_step_s, save_seconds
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.positions import expected_step_s, positions_per_step, save_seconds
 
 _RECOVERY_S = 13.0
 """To give up a silent machine, and launch the ranks again."""
@@ -29,7 +29,7 @@ class Churn(NamedTuple):
     committed_s: float
     """The mean time from one commit to the next."""
     spares: int
-    positions: int
+    checkpoints: int
     """How many are saved in a step."""
     notice_needed_s: float
     """With less, a withdrawal costs as much as a failure."""
@@ -60,14 +60,14 @@ def forecast_churn(step_s: float, vector_bytes: float, vectors: int, hardware: H
         unwarned_per_s, stretch = failures_per_s + bursts_per_s, 1.0
 
     work_s, save_s = stretch * step_s, save_seconds(machine_bytes, link_bytes_per_s)
-    positions = positions_per_step(work_s, save_s, unwarned_per_s)
-    restart_s = _RECOVERY_S + (transfer_s if positions else 0.0)
-    committed_s = expected_step_s(work_s, save_s, unwarned_per_s, positions, restart_s)
+    checkpoints = checkpoints_per_step(work_s, save_s, unwarned_per_s)
+    restart_s = _RECOVERY_S + (transfer_s if checkpoints else 0.0)
+    committed_s = expected_step_s(work_s, save_s, unwarned_per_s, checkpoints, restart_s)
     spares = 0
     if events_per_s := bursts_per_s + failures_per_s:
         unreplaced = _poisson_quantile(events_per_s * hardware.replacement_s, 1 - _SHORTAGE_RISK)
         spares = (hardware.burst if bursts_per_s else 1) * (unreplaced + 1)
-    return Churn(min(committed_s, _FOR_EVER_S), spares, positions, notice_needed_s)
+    return Churn(min(committed_s, _FOR_EVER_S), spares, checkpoints, notice_needed_s)
 
 
 def _poisson_quantile(mean: float, share: float) -> int:

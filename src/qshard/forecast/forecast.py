@@ -192,7 +192,7 @@ def forecast(
         useful_share=step_s / committed_s,
         spare_machines=churn.spares,
         notice_needed_seconds=churn.notice_needed_s,
-        positions_per_step=churn.positions,
+        positions_per_step=churn.checkpoints,
         wire_bytes=round(packed * rank_bytes),
         bytes_between_zones=round(far * rank_bytes),
         steps_per_unit_time=plan.evolution.half_width if plan.evolution else None,

@@ -163,7 +163,7 @@ class ExactSearch(Procedure):
             self._integrals = (yield Read(split_problem)).integrals
         if is_lost := self.files_are_damaged or len(self.entry.vectors) < len(saved.digests):
             saved = SearchProgress()
-        interval_s = 0.0  # After a saved position, the stored vectors may be gone.
+        interval_s = 0.0  # After a checkpoint, the stored vectors may be gone.
         if not self.is_inside_next_ask:
             interval_s = _UNSAVED_S
             if record.proof is None:

@@ -137,7 +137,7 @@ class Procedure:
     can_afford_a_save: bool = True
     """Whether enough has been computed since the last save to be worth another."""
     restored_ask: Ask | None = None
-    """That of `later_asks` whose position the new ranks have loaded. It must come first."""
+    """That of `later_asks` whose checkpoint the new ranks have loaded. It must come first."""
 
     def __post_init__(self) -> None:
         self.targets = self.targets_in(self.entry.spec.settings)
@@ -232,12 +232,12 @@ class Procedure:
     def next_ask(self) -> Ask | None:
         """Name the ask that follows `entry`, if new ranks must first do other work to reach it.
 
-        With a saved position of it they need not. Its request must tell which vectors it is about.
+        With a checkpoint of it they need not. Its request must tell which vectors it is about.
         """
         return None
 
     def later_asks(self, stops: Sequence[int]) -> list[Ask]:
-        """List the asks whose saved position lets new ranks skip all that leads up to them."""
+        """List the asks whose checkpoint lets new ranks skip all that leads up to them."""
         return [ask] if (ask := self.next_ask()) else []
 
     def actions(self, stops: Sequence[int]) -> Actions:

@@ -39,7 +39,7 @@ _LARGEST_VALUES = 256
 
 
 class Keeper:
-    """A rank's copies and journals. None of them goes with a handover or into a saved position."""
+    """A rank's copies and journals. None of them goes with a handover or into a checkpoint."""
 
     def __init__(self, state: "LocalState") -> None:
         self._state, (plan, placement) = state, (state.program.plan, state.program.placement)

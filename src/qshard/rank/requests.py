@@ -16,8 +16,8 @@ from qshard.rank.loss_terms import LossTerms, StoredVector
 from qshard.rank.queries import Answer, Query
 from qshard.state.layout import Layout, Shape
 from qshard.state.ownership import Ownership
+from qshard.storage.checkpoint import CheckpointFile
 from qshard.storage.manifest import PSI
-from qshard.storage.saved_position import PositionFile
 from qshard.storage.state import ShardRecord, StoredState
 
 if TYPE_CHECKING:  # It loads Numba, which no leader or client needs.
@@ -40,7 +40,7 @@ class Step(Struct, frozen=True, tag=True):
     """Beside `start` or `initial`, if the orbitals relax."""
     first_gradient: Floats | UnsetType | None = UNSET
     """Beside `initial`, if it is known. It gives the measured gradient its last digits.
-    Unset, it leaves the hash alone by which a stored position names its step."""
+    Unset, it leaves the hash alone by which a stored checkpoint names its step."""
     loss: LossTerms | UnsetType = UNSET
 
 
@@ -245,12 +245,12 @@ class Report(Struct, frozen=True):
         return replace(self, bytes_sent=0, wire_bytes=0, seconds={}, checksum=0)
 
 
-class PositionReply(Struct, frozen=True):
-    """One rank's word that it has saved a position, or is ready to go on from one."""
+class CheckpointReply(Struct, frozen=True):
+    """One rank's word that it has saved a checkpoint, or is ready to go on from one."""
 
     problem: str = ""
     """Why it could not."""
-    file: PositionFile | None = None
+    file: CheckpointFile | None = None
     arrangement: str = ""
     attempts: tuple[str, ...] = ()
     request: Request | None = None

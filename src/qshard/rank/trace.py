@@ -28,7 +28,7 @@ from qshard.permissions import make_private_folder, private_opener
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
 from qshard.rank.trace_folder import trace_folder
-from qshard.storage import position_files, shard_files
+from qshard.storage import checkpoint_files, shard_files
 
 _LOOK_S = 0.05
 _FROZEN_S, _FROZEN_CPU_SHARE = 0.5, 0.25
@@ -163,7 +163,7 @@ class _Sampler(threading.Thread):
         modules = {frame.f_globals.get("__name__") for frame, _ in stack}
         if collectives.__name__ in modules:
             return "awaiting a sum"
-        if modules & {position_files.__name__, shard_files.__name__}:
+        if modules & {checkpoint_files.__name__, shard_files.__name__}:
             return "disk"
         if (label := self._stopwatch.label) == "exchange":
             return "sending" if has_moved else "awaiting data"

@@ -29,6 +29,7 @@ from qshard.rank import evolution, response  # noqa: F401  They must be loaded b
 from qshard.rank.algebra.states import restart
 from qshard.rank.answers import answer_all
 from qshard.rank.averaging import for_each_start, mean_evaluation
+from qshard.rank.checkpoint import CarriedOver, RankCheckpoint
 from qshard.rank.eigen import search  # noqa: F401  It must be loaded before ranks are forked.
 from qshard.rank.eigen.estimates import with_variance
 from qshard.rank.evaluation import (
@@ -47,7 +48,6 @@ from qshard.rank.metric import metric_product
 from qshard.rank.norm_watch import NormWatch
 from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
-from qshard.rank.position import CarriedOver, RankPosition
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
 from qshard.rank.queries import (
@@ -192,14 +192,14 @@ class Worker:
             yield
             self._state.meet_new_ranks()
 
-    def position(self) -> RankPosition:
+    def checkpoint(self) -> RankCheckpoint:
         """Describe the pause point at which the rank stands, once its sends have arrived."""
         self._state.executor.settle()
         state, now = self._state, self.timeline.now()
         is_early = self._replay.phase == "forward" and not state.has_applied_h
         needs_lam = state.work.lam is not None and not is_early
         needs_lam |= bool(self._plan.loss)
-        position = RankPosition(
+        checkpoint = RankCheckpoint(
             carried=self._carried,
             effects=self._replay.effects,
             sums=state.sums,
@@ -209,7 +209,7 @@ class Worker:
             sent=self._sent,
             phase_ages=[(phase, now.since(began)) for phase, began in self.timeline.entered],
         )
-        return replace(position, checksum=hash_on_arrival(position))
+        return replace(checkpoint, checksum=hash_on_arrival(checkpoint))
 
     def fingerprint(self, vectors: int) -> bytes:
         """Hash what the rank goes on from, and check all that it has computed from so far."""
@@ -237,14 +237,14 @@ class Worker:
 
     def take_over(
         self,
-        position: RankPosition,
+        checkpoint: RankCheckpoint,
         on_arrival: Callable[[], None],
         check_request: Callable[[Request], None] | None = None,
     ) -> None:
-        """Make the next request skip to this position. There `on_arrival` must fill the vectors."""
-        state, carried = self._state, position.carried
-        given, self._check_request = replace(position, checksum=0), check_request
-        state.custody.add(ValueChecksum("values that were taken over", given, position.checksum))
+        """Make the next request skip to this checkpoint, where `on_arrival` fills the vectors."""
+        state, carried = self._state, checkpoint.carried
+        given, self._check_request = replace(checkpoint, checksum=0), check_request
+        state.custody.add(ValueChecksum("values that were taken over", given, checkpoint.checksum))
         if carried.optimizer:
             self._keep(carried.optimizer)
             self._keep_point(carried.point)
@@ -254,21 +254,21 @@ class Worker:
         state.layout, state.point = carried.layout, (carried.angles, carried.phase, carried.has_lam)
 
         def arrive() -> None:
-            for own, given in zip(state.sums, position.sums, strict=True):
+            for own, given in zip(state.sums, checkpoint.sums, strict=True):
                 own[...] = given.reshape(own.shape)
-            for vector in self.vectors[position.vectors :]:
+            for vector in self.vectors[checkpoint.vectors :]:
                 state.scan(clear, vector)
-            self._mesh.exchanger.choices = position.choices
+            self._mesh.exchanger.choices = checkpoint.choices
             state.keeper.lose()
-            self._count_sent_from(*position.sent)
-            state.stopwatch.continue_lap(position.seconds)
+            self._count_sent_from(*checkpoint.sent)
+            state.stopwatch.continue_lap(checkpoint.seconds)
             now = self.timeline.now()
             self.timeline.entered = tuple(
-                (name, now.since(age)) for name, age in position.phase_ages
+                (name, now.since(age)) for name, age in checkpoint.phase_ages
             )
             on_arrival()
 
-        self._replay.play(position.effects, arrive)
+        self._replay.play(checkpoint.effects, arrive)
 
     @property
     def _sent(self) -> tuple[int, int]:

@@ -34,7 +34,7 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
         names = "milestone", "data", "manifest", "growth", "audit", "other_plans"
         given = {name: getattr(self, name) for name in names}
         fields = {name: value for name, value in given.items() if value is not None}
-        fields["saved_position"] = None
+        fields["checkpoint"] = None
         if self.vectors is not None:
             others = {name: saved for name, saved in self.vectors.items() if name != PSI}
             fields |= {"saved": self.vectors.get(PSI), "other_vectors": others}

@@ -11,15 +11,15 @@ import xxhash
 
 from qshard.faults import fault_point
 from qshard.permissions import private_opener
+from qshard.storage.checkpoint import CheckpointFile
 from qshard.storage.disk import make_folder, sync_folder
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.places import AnyPlace
 from qshard.storage.saved_files import SavedFile, receipt_of
-from qshard.storage.saved_position import PositionFile
 
 PIECE_BYTES = 4 << 20
 _FREE_SHARE, _MOST_FREE_BYTES = 0.05, 1 << 30
-"""No position or copy takes the last of a disk, which the ledger may need."""
+"""No checkpoint or copy takes the last of a disk, which the ledger may need."""
 
 
 class HashedFile:
@@ -33,11 +33,11 @@ class HashedFile:
         self._hasher, self._offset = xxhash.xxh3_128(), 0
 
     @property
-    def so_far(self) -> PositionFile:
-        return PositionFile(self._offset, self._hasher.digest())
+    def so_far(self) -> CheckpointFile:
+        return CheckpointFile(self._offset, self._hasher.digest())
 
-    def require(self, expected: PositionFile | SavedFile) -> None:
-        if self.so_far != PositionFile(expected.size_bytes, expected.file_hash):
+    def require(self, expected: CheckpointFile | SavedFile) -> None:
+        if self.so_far != CheckpointFile(expected.size_bytes, expected.file_hash):
             self.problem = self.problem or f"{self.path} is short or altered"
 
     def move(self, piece: memoryview) -> None:
@@ -65,7 +65,7 @@ class HashedFile:
 class HashedSource(HashedFile):
     """Fills buffers from a file."""
 
-    def check(self, expected: PositionFile | SavedFile) -> str:
+    def check(self, expected: CheckpointFile | SavedFile) -> str:
         """Read all of the file, and return what is wrong with it."""
         buffer = memoryview(bytearray(min(PIECE_BYTES, expected.size_bytes + 1)))
         for _ in range(0, expected.size_bytes + 1, PIECE_BYTES):  # It may be too long.

@@ -13,9 +13,9 @@ from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.state.layout import Shape
 from qshard.storage.audit import Audit
+from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.growth import Growth
 from qshard.storage.history import Receipt, Series, StepRecord, StoredAnswer, StoredEvent
-from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 
 Change: TypeAlias = Literal["create", "epoch", "commit", "save", "note", "replan", "grow"]
@@ -167,7 +167,7 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     events: Series[StoredEvent] = field(name="events", default_factory=Series)
     growth: Growth | None = field(name="growth", default=None)
     receipts: Series[Receipt] = field(name="receipts", default_factory=Series)
-    saved_position: SavedPosition | None = field(name="saved_position", default=None)
+    checkpoint: Checkpoint | None = field(name="saved_position", default=None)
     """How far the ranks have got inside a request since the last commit."""
     audit: Audit = field(name="audit", default=Audit())
     answers: Series[StoredAnswer] = field(name="answers", default_factory=Series)
@@ -196,7 +196,7 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     @property
     def attempts(self) -> set[str]:
         """Name the folders with the shard files of its vectors, and of a request under way."""
-        pending = self.saved_position.attempts if self.saved_position else ()
+        pending = self.checkpoint.attempts if self.checkpoint else ()
         return {saved.state.attempt or "" for saved in self.vectors.values()} | {*pending}
 
 

@@ -5,14 +5,14 @@ import secrets
 import sys
 from collections.abc import Callable
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from qshard.storage.places import AnyPlace, place_of
 
 UNMARKED = ""
 """Stands for the identity in the attempts of a run of format 1 or 2, which end without one."""
-POSITION = "position-"
-"""With an attempt's name, this names the folder of a saved position."""
+CHECKPOINT = "position-"
+"""With an attempt's name, this names the folder of a checkpoint."""
 _ATTEMPT = re.compile(r"epoch([0-9]+)-save([0-9]+)-[0-9a-f]{8}(?:-([0-9a-f]+))?(?:\+(.+))?")
 
 
@@ -25,14 +25,16 @@ class Retention(Struct, frozen=True):
     """By the kept entries."""
     first_live: tuple[int, int] = (sys.maxsize, 0)
     """No attempt before this (epoch, save) can be committed any more. By default none can."""
-    position: str = ""
-    """The folder of the saved position."""
-    first_live_position: tuple[int, int] = (sys.maxsize, 0)
-    """Like `first_live`. A position is drawn after its step's attempt, and is named before it."""
+    checkpoint: str = field(name="position", default="")
+    """The folder of the checkpoint."""
+    first_live_checkpoint: tuple[int, int] = field(
+        name="first_live_position", default=(sys.maxsize, 0)
+    )
+    """Like `first_live`. A checkpoint is drawn after its step's attempt, and is named before it."""
 
     def keeps(self, name: str, order: tuple[int, int]) -> bool:
-        if name.startswith(POSITION):
-            return name == self.position or order >= self.first_live_position
+        if name.startswith(CHECKPOINT):
+            return name == self.checkpoint or order >= self.first_live_checkpoint
         return name in self.named or order >= self.first_live
 
 
@@ -44,7 +46,7 @@ def attempt_name(identity: str, epoch: int, save: int, owner: str = "") -> str:
 
 def attempt_order(name: str) -> tuple[int, int] | None:
     """The (epoch, save) of an attempt, or None if this is no attempt's name."""
-    match = _ATTEMPT.fullmatch(name.removeprefix(POSITION))
+    match = _ATTEMPT.fullmatch(name.removeprefix(CHECKPOINT))
     return (int(match[1]), int(match[2])) if match else None
 
 
@@ -62,7 +64,7 @@ def collect_garbage(
     """
     place, spared = place_of(folder), []
     for name in place.names():
-        match = _ATTEMPT.fullmatch(name.removeprefix(POSITION))
+        match = _ATTEMPT.fullmatch(name.removeprefix(CHECKPOINT))
         if (
             match
             and (match[3] or UNMARKED) in retention.runs

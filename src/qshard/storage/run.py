@@ -14,6 +14,7 @@ from qshard.errors import InputError
 from qshard.faults import fault_point
 from qshard.storage.advance import Advance
 from qshard.storage.audit import Audit
+from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.envelope import put_blob
 from qshard.storage.history import (
     REWOUND,
@@ -27,7 +28,6 @@ from qshard.storage.ledger import KEPT_ENTRIES, FencedError, LaterTermError, Log
 from qshard.storage.manifest import Activity, Name, RunEntry, RunSpec, first_entry, identity_of
 from qshard.storage.names import RunName, store_name
 from qshard.storage.retention import UNMARKED, Retention, attempt_name, attempt_order
-from qshard.storage.saved_position import SavedPosition
 from qshard.storage.snapshots import fields_at_audit, store_snapshot
 from qshard.storage.view import NoSuchRunError, RunView, entries_in
 
@@ -51,7 +51,7 @@ class Run(RunView):
         self._held_epoch: int | None = None
         self._in_doubt = True
         self._saves = 0
-        self._first_live_position = 0, 0
+        self._first_live_checkpoint = 0, 0
         self._commit_seconds = 0.0
 
     @classmethod
@@ -180,7 +180,7 @@ class Run(RunView):
                 break
             with suppress(FencedError):
                 self._write("note", None, (), term=term)
-                orders = filter(None, map(attempt_order, [*attempts, self.retention().position]))
+                orders = filter(None, map(attempt_order, [*attempts, self.retention().checkpoint]))
                 self._held_epoch, self._saves = max([self.retention().first_live, *orders])
                 return True
         return False
@@ -250,7 +250,7 @@ class Run(RunView):
             self._write(change, activity, events, advance.events, **fields)
 
         _keep_trying(write, started, patience_s)
-        self._first_live_position = self.epoch, self._saves + 1
+        self._first_live_checkpoint = self.epoch, self._saves + 1
         self._commit_seconds = time.perf_counter() - started
         if labels:
             fault_point(f"{change}.after", **labels, epoch=self.epoch)
@@ -261,17 +261,17 @@ class Run(RunView):
 
     def note_inside_step(
         self,
-        position: SavedPosition | None,
+        checkpoint: Checkpoint | None,
         activity: Activity,
         events: Sequence[StoredEvent],
         patience_s: float,
     ) -> None:
-        """Name the one position that is kept, of all that ranks have begun to save."""
+        """Name the one checkpoint that is kept, of all that ranks have begun to save."""
         self._require_epoch()
         fault_point("position.before")
-        write = partial(self._write, "note", activity, events, saved_position=position)
+        write = partial(self._write, "note", activity, events, checkpoint=checkpoint)
         _keep_trying(write, time.perf_counter(), patience_s)
-        self._first_live_position = self.epoch, self._saves + 1
+        self._first_live_checkpoint = self.epoch, self._saves + 1
         fault_point("position.after")
 
     def replan(
@@ -336,13 +336,13 @@ class Run(RunView):
         named = {attempt for entry in kept for attempt in entry.attempts}
         orders = [order for name in named if (order := attempt_order(name))]
         runs = tuple(dict.fromkeys([self.identity, self._attempt_mark]))
-        saved, this_epoch = self.entry.saved_position, (self.epoch, 0)
+        saved, this_epoch = self.entry.checkpoint, (self.epoch, 0)
         return Retention(
             runs,
             tuple(sorted(named)),
             max([this_epoch, *orders]),
             saved.folder if saved else "",
-            max(this_epoch, self._first_live_position),
+            max(this_epoch, self._first_live_checkpoint),
         )
 
     def _taken_over(self, term: int) -> FencedError:

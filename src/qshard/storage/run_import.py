@@ -245,7 +245,7 @@ def _with_own_work(entry: RunEntry, live: RunCopy) -> RunEntry:
         entry = replace(entry, saved=own.saved, other_vectors=own.other_vectors, data=own.data)
     if not live.gaps:
         entry = replace(entry, steps=own.steps, events=own.events, answers=own.answers)
-    return replace(entry, saved_position=own.saved_position or entry.saved_position)
+    return replace(entry, checkpoint=own.checkpoint or entry.checkpoint)
 
 
 def _last_saved_step(entry: RunEntry) -> int:

@@ -4,15 +4,15 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
+from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.manifest import RunEntry
-from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 
 _DOUBLE_BYTES = 8
 
 
 class SavedFile(Struct, frozen=True, array_like=True):
-    """One shard of a stored vector, or one rank's part of a position."""
+    """One shard of a stored vector, or one rank's part of a checkpoint."""
 
     name: str
     """Relative to the run's shard folder."""
@@ -29,7 +29,7 @@ def receipt_of(file: SavedFile) -> SavedFile | None:
     return SavedFile(f"{file.name}.copied", 0, b"") if file.name.endswith(".shard") else None
 
 
-def position_file_name(rank: int) -> str:
+def checkpoint_file_name(rank: int) -> str:
     return f"{rank:06d}.position"
 
 
@@ -47,15 +47,17 @@ def files_of_states(*states: StoredState) -> Writers:
     }
 
 
-def files_of_position(saved: SavedPosition) -> Writers:
-    """List a position's files, in rank order."""
+def files_of_checkpoint(saved: Checkpoint) -> Writers:
+    """List a checkpoint's files, in rank order."""
     nodes = [name for name, count in saved.machines.items() for _ in range(count)]
     return {
-        SavedFile(f"{saved.folder}/{position_file_name(rank)}", own.size_bytes, own.file_hash): node
+        SavedFile(
+            f"{saved.folder}/{checkpoint_file_name(rank)}", own.size_bytes, own.file_hash
+        ): node
         for rank, (own, node) in enumerate(zip(saved.files, nodes, strict=True))
     }
 
 
 def files_of_entry(entry: RunEntry) -> Writers:
     files = files_of_states(*(saved.state for saved in entry.vectors.values()))
-    return files | (files_of_position(entry.saved_position) if entry.saved_position else {})
+    return files | (files_of_checkpoint(entry.checkpoint) if entry.checkpoint else {})

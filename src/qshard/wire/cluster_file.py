@@ -96,7 +96,7 @@ class Store(_Table, frozen=True, tag_field="kind", tag="store"):
     port: Port = DEFAULT_PORT
     """Each node's coordinator listens on the first free port from this one."""
     saves_on_nodes: bool = False
-    """Whether amplitudes and positions go to the nodes' own disks instead, each file to two.
+    """Whether amplitudes and checkpoints go to the nodes' own disks instead, each file to two.
 
     That spares the store their bytes and requests. It is off because they are then lost with the
     machines. Turn it on if the store is too slow or dear for them (journal/store.md).

@@ -296,12 +296,12 @@ class _AllocationPass:
         in_use = (self._capacity - room + self._sum(self._idle))[SLOTS]
         slow = np.floor(self._log_slowness / math.log(_WORTH_A_MOVE)).clip(0)
         steps = np.trunc(self._log_slowness / math.log(_SPEED_STEP))
-        lacks_position = ~np.isin(self._names, list(claim.position_holders))
+        lacks_checkpoint = ~np.isin(self._names, list(claim.checkpoint_holders))
         is_cold = ~np.isin(self._names, list(claim.ready_spares))
         is_unsuspected = ~np.isin(self._names, list(claim.suspects))
         drawbacks = steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes
         lacks_files = ~np.isin(self._names, list(claim.home))
-        needs = is_unsuspected, lacks_files, lacks_position
+        needs = is_unsuspected, lacks_files, lacks_checkpoint
         order = np.lexsort((*drawbacks, *needs))
         if zones := self._zones_for(claim, demand, room, order):
             order = np.lexsort((*drawbacks, ~np.isin(self._zones, zones), *needs))
@@ -323,7 +323,7 @@ class _AllocationPass:
         if not self._has_zones:
             return []
         zones, had = self._zones[order].tolist(), self._held.get(claim, self._nothing)[SLOTS]
-        had = had + np.isin(self._names, [*claim.home, *claim.position_holders])
+        had = had + np.isin(self._names, [*claim.home, *claim.checkpoint_holders])
         free, held = (
             slots_by_zone(zip(zones, each[order].tolist(), strict=True))
             for each in (self._ranks_in(demand, room), had)

@@ -118,8 +118,8 @@ class Claim:
     home: Counter[str] = field(default_factory=Counter)
     """The ranks that it wants on each machine, because their files are there."""
     seating: Seating = field(default_factory=Seating)
-    position_holders: set[str] = field(default_factory=set)
-    """The machines that have its saved position. It takes them even if they are slow."""
+    checkpoint_holders: set[str] = field(default_factory=set)
+    """The machines that have its checkpoint. It takes them even if they are slow."""
     suspects: set[str] = field(default_factory=set)
     """The machines that its search for a faulty one must try. It takes them after those."""
     ready_spares: set[str] = field(default_factory=set)

@@ -8,12 +8,12 @@ from functools import partial
 
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.assignment import Offer, room_on
+from qshard.cluster.coordinator.checkpoint_saver import CheckpointSaver
 from qshard.cluster.coordinator.claim import Claim
 from qshard.cluster.coordinator.handover import Handover, SparesFailed, Succession
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
-from qshard.cluster.coordinator.position_saver import PositionSaver
 from qshard.cluster.coordinator.rank_group import RankGroup, listing
 from qshard.cluster.coordinator.ready_spares import ReadySpares
 from qshard.cluster.protocol import orders
@@ -35,7 +35,7 @@ log = logging.getLogger(__name__)
 class Departures:
     """Replaces the machines of one rank group that have notice or are slow, beside its requests.
 
-    Against those that vanish, it keeps spares ready and has positions saved.
+    Against those that vanish, it keeps spares ready and has checkpoints saved.
     `on_change` is called when the group has other machines.
     """
 
@@ -76,9 +76,9 @@ class Departures:
         return any(task.done() for task in self._tasks)
 
     def start(self) -> None:
-        assert self._job.positions
-        saver = PositionSaver(
-            self._job.positions,
+        assert self._job.checkpoints
+        saver = CheckpointSaver(
+            self._job.checkpoints,
             self._group,
             self._handover,
             self._membership,

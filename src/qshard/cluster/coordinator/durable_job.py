@@ -11,12 +11,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.audits import Audits
+from qshard.cluster.coordinator.checkpoints import Checkpoints, has_files_from_before_a_loss
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
 from qshard.cluster.coordinator.other_runs import with_readable_files
-from qshard.cluster.coordinator.positions import Positions, has_files_from_before_a_loss
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
@@ -63,7 +63,7 @@ class _Detour(NamedTuple):
 class DurableJob(RunJob):
     """Carries out the actions of a run's procedure, and knows nothing of its kind."""
 
-    positions: Positions
+    checkpoints: Checkpoints
 
     def __init__(self, name: str, goal: Goal, run: Run, context: RunContext) -> None:
         super().__init__(name, goal, run, context)
@@ -79,7 +79,7 @@ class DurableJob(RunJob):
         self._doubted: set[str] = set()
         self._rehearsal: KnownRehearsal | None = None
         self._next_rehearsal_at = -math.inf
-        self.positions, self._audits = Positions(self), Audits(self)
+        self.checkpoints, self._audits = Checkpoints(self), Audits(self)
         self._detour: _Detour | None = None
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
@@ -130,7 +130,7 @@ class DurableJob(RunJob):
 
     def failed(self, cause: orders.Cause, message: str) -> None:
         super().failed(cause, message)
-        self.positions.note_failure(cause)
+        self.checkpoints.note_failure(cause)
 
     def go_without_saves(self, lost_s: float) -> bool:
         procedure, goal = self.procedure, self.goal
@@ -173,7 +173,7 @@ class DurableJob(RunJob):
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         self._begun, group.doubted, audits = deque(), self._doubted, self._audits
         started = self._next_save_at = clock.now()
-        self.positions.begin_anew()
+        self.checkpoints.begin_anew()
         await self._bring_targets(group)
         await audits.conclude_inquiry(group)
         if not await self._prove(group):
@@ -181,7 +181,7 @@ class DurableJob(RunJob):
         if self.former_seats and (after_audit := await audits.carry_out(group)):
             return after_audit
         self.result = None
-        await self._skip_to_position(group)
+        await self._skip_to_checkpoint(group)
         actions, reports, reason = self.procedure.actions(group.placed.stops), Reports([]), None
         reply: object = None
         is_timed = is_training = False
@@ -270,19 +270,19 @@ class DurableJob(RunJob):
     def _save_again(self) -> None:
         self.procedure.save_state, self._saves_again_at = self.goal.save_state, math.inf
 
-    async def _skip_to_position(self, group: RankGroup) -> None:
-        """Spare new ranks the work of getting their vectors back, if a position has them."""
+    async def _skip_to_checkpoint(self, group: RankGroup) -> None:
+        """Spare new ranks the work of getting their vectors back, if a checkpoint has them."""
         self.procedure.restored_ask = None
-        for ask in self.procedure.later_asks(group.placed.stops) if self.saved_position else ():
-            if restored := await self.positions.restore(group, ask, {}):
+        for ask in self.procedure.later_asks(group.placed.stops) if self.checkpoint else ():
+            if restored := await self.checkpoints.restore(group, ask, {}):
                 self.procedure.restored_ask = ask
                 self._begin(group, ask, restored)
                 return
 
     async def _ask(self, group: RankGroup, ask: Ask, held: dict[str, int] | None = None) -> Reports:
-        """Get the ranks' answer, from its saved position if it has one.
+        """Get the ranks' answer, from its checkpoint if it has one.
 
-        `held` has the digests of their vectors. A proof has none, and so never has a position.
+        `held` has the digests of their vectors. A proof has none, and so never has a checkpoint.
         """
         restored = None
         if self._begun:
@@ -293,14 +293,14 @@ class DurableJob(RunJob):
             if ask.saves and self.pruning:
                 await self.pruning.wait(_PRUNING_S)
             if held is not None:
-                restored = await self.positions.restore(group, ask, held)
+                restored = await self.checkpoints.restore(group, ask, held)
             if (homes := self.context.store.homes) and not restored:
                 await homes.bring(self.run, files_of_states(*_starts_of(ask.request)), group.seats)
             self._begin(group, ask, restored)
         if not ask.is_interlude:
             self.last_commit_at = self.last_commit_at or clock.now()
         _, round_ = self._begun.popleft()
-        with self.positions.awaiting(round_, ask, held):
+        with self.checkpoints.awaiting(round_, ask, held):
             return await group.finish(round_)
 
     def _begin(self, group: RankGroup, ask: Ask, restored: Request | None = None) -> None:
@@ -353,8 +353,8 @@ class DurableJob(RunJob):
         )
         if record:
             self.last_commit_at, self.has_committed, self.has_new_plan = now, True, False
-        has_saved = self.entry.attempts != replace(before, saved_position=None).attempts
-        if has_saved or before.saved_position or await self.has_released_files():
+        has_saved = self.entry.attempts != replace(before, checkpoint=None).attempts
+        if has_saved or before.checkpoint or await self.has_released_files():
             await self.prune_files()
         if has_saved:
             self.procedure.files_are_damaged = False
@@ -362,7 +362,7 @@ class DurableJob(RunJob):
             self._next_save_at = clock.now() + _WORK_PER_SAVE * save_s
         if safety:
             self.note_named(safety)
-            self.positions.note_save(safety.is_safe)
+            self.checkpoints.note_save(safety.is_safe)
         if has_files_from_before_a_loss(before, self.entry):
             self.check_files_again()
             raise RestartOnOtherRanks
@@ -498,7 +498,7 @@ def _rehearsed_s(phase_seconds: dict[str, float]) -> float:
 
 
 def _may_end(group: RankGroup) -> bool:
-    """Tell whether no handover, save of a position or adopted step needs these very ranks."""
+    """Tell whether no handover, save of a checkpoint or adopted step needs these very ranks."""
     return group.is_idle and not (group.has_leavers or group.newcomers)
 
 

@@ -20,12 +20,12 @@ from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, RequestSeries
-from qshard.storage.saved_position import SavedPosition
+from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 
 if TYPE_CHECKING:
-    from qshard.cluster.coordinator.positions import Positions
+    from qshard.cluster.coordinator.checkpoints import Checkpoints
 
 _MOST_DOUBLINGS = 6
 _KEPT_NOTICES = 100
@@ -106,7 +106,7 @@ class Job:
         self.error: QshardError | None = None
         self.result: Result | None = None
         self.successor: Job | None = None
-        self.positions: Positions | None = None
+        self.checkpoints: Checkpoints | None = None
         """None for a job that stores nothing."""
         self.tested_spares: set[Machine] = set()
         """Those that have repeated a trusted rehearsal while they were idle."""
@@ -157,12 +157,12 @@ class Job:
         return ""
 
     @property
-    def saved_position(self) -> SavedPosition | None:
+    def checkpoint(self) -> Checkpoint | None:
         return None
 
     @property
     def seating(self) -> Seating:
-        counts = self.saved_position.machines.values() if self.saved_position else ()
+        counts = self.checkpoint.machines.values() if self.checkpoint else ()
         return Seating(0 if self.is_request else self.options.spares, tuple(counts))
 
     @property

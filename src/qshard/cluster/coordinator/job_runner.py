@@ -274,7 +274,7 @@ class JobRunner:
     def _should_restart(self, job: Job) -> bool:
         """Whether this step would end sooner on more ranks that have come, or without slow ones.
 
-        No work is given up for a machine whose quarantine has merely ended, and no saved position
+        No work is given up for a machine whose quarantine has merely ended, and no checkpoint
         for more ranks.
         """
         assert self.group and self._departures
@@ -473,8 +473,8 @@ class JobRunner:
             in_order = moved_on(job.former_seats, counts)
         elif {machine.name for machine in counts} == set(home := job.home):
             in_order = dict(sorted(counts.items(), key=lambda item: home.index(item[0].name)))
-        elif job.positions:
-            in_order = job.positions.seated(in_order)
+        elif job.checkpoints:
+            in_order = job.checkpoints.seated(in_order)
         held = self.reservation.claim.memory_bytes
         sizes = [
             [(counts[m], m.hello.cores, held[m.name]) for m in order]

@@ -49,7 +49,7 @@ class Reservation:
         self._is_queued = False
         self._fewer: Sizing | None = None
         """The sizing behind the claim's fallback."""
-        self._awaited_position: tuple[object, float] = None, 0.0
+        self._awaited_checkpoint: tuple[object, float] = None, 0.0
         """Which one the job waits for since its last failure, and until when."""
         self._tried_for_spreading: set[str] = set()
         allocator.claims[self.claim] = self._hear
@@ -64,12 +64,12 @@ class Reservation:
         """Returns when the job holds room for its ranks, with their number on each machine."""
         claim = self.claim
         claim.home, claim.seating = Counter(job.home), job.seating
-        claim.position_holders = set(job.saved_position.machines if job.saved_position else ())
+        claim.checkpoint_holders = set(job.checkpoint.machines if job.checkpoint else ())
         claim.suspects = self._sizer.suspects(job)
         while True:
             try:
                 whole = await self._sizer.for_cluster(job)
-                if await self._await_ranks_of_position(job):
+                if await self._await_ranks_of_checkpoint(job):
                     continue
                 while self._membership.adopting:  # The room of those ranks is not yet claimed.
                     await self._await_update()
@@ -135,8 +135,8 @@ class Reservation:
             self._allocator.update_soon()
 
     def _spare_bytes_for(self, job: Job, placed: Placed) -> int:
-        """With more than a saved position had, the placement would not fit that position."""
-        most = job.saved_position.spare_bytes if job.saved_position else placed.useful_spare_bytes
+        """With more than a checkpoint had, the placement would not fit that checkpoint."""
+        most = job.checkpoint.spare_bytes if job.checkpoint else placed.useful_spare_bytes
         return min(most, granted_spare_bytes(self.claim.free_bytes))
 
     async def make_room(self, job: Job) -> None:
@@ -186,21 +186,21 @@ class Reservation:
         self.give_up()
         self._allocator.claims.pop(self.claim, None)
 
-    async def _await_ranks_of_position(self, job: Job) -> bool:
-        """Wait for as many ranks as saved the position, and tell whether there was any wait.
+    async def _await_ranks_of_checkpoint(self, job: Job) -> bool:
+        """Wait for as many ranks as saved the checkpoint, and tell whether there was any wait.
 
         It lasts as long as the saved work took, and lets other jobs pass. After a start of the
         whole cluster, nodes also get as long as before a refusal.
         """
-        saved, began_at, timeouts = job.saved_position, clock.now(), self._timeouts
-        if not (saved and self._lacks_ranks_of_position(job)):
+        saved, began_at, timeouts = job.checkpoint, clock.now(), self._timeouts
+        if not (saved and self._lacks_ranks_of_checkpoint(job)):
             return False
-        if self._awaited_position[0] != (occasion := (saved.folder, job.retries)):
+        if self._awaited_checkpoint[0] != (occasion := (saved.folder, job.retries)):
             gathered_at = self._membership.listening_since + timeouts.refuse_s
             work_s = saved.earlier_seconds + saved.work_seconds
-            self._awaited_position = occasion, max(began_at + work_s, gathered_at)
-        until = self._awaited_position[1]
-        while clock.now() < until and self._lacks_ranks_of_position(job):
+            self._awaited_checkpoint = occasion, max(began_at + work_s, gathered_at)
+        until = self._awaited_checkpoint[1]
+        while clock.now() < until and self._lacks_ranks_of_checkpoint(job):
             if clock.now() - began_at > timeouts.settle_s:
                 wait, ranks = duration(until - clock.now()), sum(job.seating.counts)
                 self.give_up()
@@ -210,12 +210,12 @@ class Reservation:
             await self._membership.await_change(timeouts.heartbeat_s)
         return began_at < until
 
-    def _lacks_ranks_of_position(self, job: Job) -> bool:
+    def _lacks_ranks_of_checkpoint(self, job: Job) -> bool:
         taken: Counter[str] = Counter()
         for other in self._allocator.claims:
             if not (other is self.claim or other.is_request or self.claim.may_displace(other)):
                 taken.update(other.counts)
-        return self._sizer.lacks_ranks_of_position(job, taken)
+        return self._sizer.lacks_ranks_of_checkpoint(job, taken)
 
     async def _await_grant(self, job: Job, whole: Sizing) -> Sizing | None:
         """None if the job must be sized again."""

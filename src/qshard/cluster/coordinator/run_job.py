@@ -23,14 +23,14 @@ from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.procedures.kinds import procedure_of
 from qshard.storage import history
+from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.directory import RunFolder
 from qshard.storage.disk import is_full_disk, names_a_full_disk
 from qshard.storage.ledger import DamagedError, FencedError, Log, UnavailableError
 from qshard.storage.manifest import Activity, RunEntry, progress_of
-from qshard.storage.retention import POSITION
+from qshard.storage.retention import CHECKPOINT
 from qshard.storage.run import Run
 from qshard.storage.saved_files import Writers, files_of_entry, files_of_states
-from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 from qshard.units import UNLIMITED_STEPS
 from qshard.wire import clock
@@ -130,8 +130,8 @@ class RunJob(Job):
         return self.outlives_refusal or (is_under_way and not self.context.is_private)
 
     @property
-    def saved_position(self) -> SavedPosition | None:
-        return self.entry.saved_position
+    def checkpoint(self) -> Checkpoint | None:
+        return self.entry.checkpoint
 
     @property
     def home_state(self) -> StoredState | None:
@@ -199,13 +199,13 @@ class RunJob(Job):
     def handed_over(self, message: str, work_s: float) -> asyncio.Future[None]:
         self.announce("handed_over", message)
         self._note_file_holders()
-        return self._note_inside_step(lambda run: run.entry.saved_position, work_s)
+        return self._note_inside_step(lambda run: run.entry.checkpoint, work_s)
 
-    def new_position_folder(self) -> str:
-        return POSITION + self.new_attempt()
+    def new_checkpoint_folder(self) -> str:
+        return CHECKPOINT + self.new_attempt()
 
-    def keep_position(self, saved: SavedPosition | None, work_s: float) -> asyncio.Future[None]:
-        """Begin the write that names this position, after which all others are removed."""
+    def keep_checkpoint(self, saved: Checkpoint | None, work_s: float) -> asyncio.Future[None]:
+        """Begin the write that names this checkpoint, after which all others are removed."""
         return self._note_inside_step(lambda _: saved, work_s, prunes=True)
 
     def check_files_again(self) -> None:
@@ -213,7 +213,7 @@ class RunJob(Job):
 
     def _note_inside_step(
         self,
-        position_of: Callable[[Run], SavedPosition | None],
+        checkpoint_of: Callable[[Run], Checkpoint | None],
         work_s: float,
         prunes: bool = False,
     ) -> asyncio.Future[None]:
@@ -222,7 +222,7 @@ class RunJob(Job):
 
         def change(run: Run, events: list[history.StoredEvent]) -> None:
             activity = replace(run.activity, machines=run.activity.machines and self.machines)
-            run.note_inside_step(position_of(run), activity, events, patience_s)
+            run.note_inside_step(checkpoint_of(run), activity, events, patience_s)
 
         async def write() -> None:
             try:
@@ -404,8 +404,8 @@ class RunJob(Job):
                     plan = await self.read(lambda run: run.blob(before.spec.plan))
                     await self._replan(plan, before.spec.arithmetic, self.activity(state, message))
         await self.enter(state, message)
-        if self.entry.saved_position and state in ("done", "failed"):
-            await self.keep_position(None, 0.0)
+        if self.entry.checkpoint and state in ("done", "failed"):
+            await self.keep_checkpoint(None, 0.0)
         while len((await self.read(Run.retention)).named) > len(self.entry.attempts):
             await self.enter(state, message)
         self._file_holders = None  # A machine may have missed an earlier order.

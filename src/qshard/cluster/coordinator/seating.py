@@ -50,7 +50,7 @@ class Seating(NamedTuple):
     spares: int = 0
     """Slots to keep on idle machines, since only such a machine can take ranks over."""
     counts: tuple[int, ...] = ()
-    """The ranks on each machine that saved its position. No others can go on from that."""
+    """The ranks on each machine that saved its checkpoint. No others can go on from that."""
 
     def deal(self, capacities: Sequence[int], ranks: int, needed: Container[int] = ()) -> list[int]:
         """Give each machine its number of ranks. Earlier machines are preferred.
@@ -66,7 +66,7 @@ class Seating(NamedTuple):
         return spread(used, ranks)
 
     def fits(self, capacities: Sequence[int]) -> bool:
-        """Tell whether machines with so many slots can go on from the position."""
+        """Tell whether machines with so many slots can go on from the checkpoint."""
         return self._as_saved(capacities) is not None
 
     def _as_saved(self, capacities: Sequence[int]) -> list[int] | None:

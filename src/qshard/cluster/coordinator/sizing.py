@@ -107,13 +107,13 @@ class Sizer:
                     raise
                 await self._membership.await_change(self._timeouts.heartbeat_s)
             else:
-                # A machine that came meanwhile may be the one that its position needs.
+                # A machine that came meanwhile may be the one that its checkpoint needs.
                 is_short = sizing.demand.ranks < sum(job.seating.counts)
                 if not is_short or before.issuperset(self.usable()):
                     return sizing
 
-    def lacks_ranks_of_position(self, job: Job, taken: Counter[str]) -> bool:
-        """Tell whether the job could start beside the `taken` slots, but not from its position."""
+    def lacks_ranks_of_checkpoint(self, job: Job, taken: Counter[str]) -> bool:
+        """Tell whether the job could start beside `taken` slots, but not from its checkpoint."""
         left = [max(0, each.hello.slots - taken[each.name]) for each in self.usable()]
         could_start = _allows(job, sum(job.seating.counts)) and job.options.min_ranks <= sum(left)
         return could_start and not job.seating.fits(left)

@@ -30,7 +30,7 @@ class ClusterSpeeds:
 
     def for_sizing(self, job: Job) -> Speeds | None:
         """Until they are known, a job starts on all machines that could help, to measure them."""
-        if saved := job.saved_position:
+        if saved := job.checkpoint:
             return codec.decode(saved.speeds, Speeds) if saved.speeds else None
         if job.chooses_ranks and self._are_unknown(job):
             return FAVOURING_RANKS
@@ -40,7 +40,7 @@ class ClusterSpeeds:
         """Whether these ranks are only to `measure`, after which the job is sized again."""
         is_large = group.placed.state_bytes >= LARGE_STATE_BYTES
         is_guess = job.speeds == FAVOURING_RANKS or (is_large and self._are_unknown(job))
-        return is_guess and len(group.counts) > 1 and not job.saved_position
+        return is_guess and len(group.counts) > 1 and not job.checkpoint
 
     def _are_unknown(self, job: Job) -> bool:
         """A job that recovers from a failure takes old figures rather than wait for new ones."""

@@ -32,12 +32,12 @@ from qshard.faults import clear_fault_context, fault_context, fault_point
 from qshard.kernels.team import Team
 from qshard.placement.placement import Placement
 from qshard.procedures.kinds import KINDS
+from qshard.rank.checkpoint_store import CheckpointStore
 from qshard.rank.due_work import DueWork
 from qshard.rank.lone_work import lone_progress, lone_work
-from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
-from qshard.rank.requests import Operate, PositionReply, Step
+from qshard.rank.requests import CheckpointReply, Operate, Step
 from qshard.rank.trace import tracing
 from qshard.rank.worker import Worker
 from qshard.storage.backends import require_mounted, shards_in_bucket
@@ -135,7 +135,7 @@ class Rank:
     def _comply(self, value: object = None) -> None:
         self._server.send(orders.Complied(0, (codec.encode(value),)))
 
-    def _do_stage(self, order: orders.RankStage) -> int | Address | PositionReply | None:
+    def _do_stage(self, order: orders.RankStage) -> int | Address | CheckpointReply | None:
         settings = self._setup.settings
         fault_point("handover.rank", stage=type(order).__name__)
         match order:
@@ -160,24 +160,24 @@ class Rank:
                 return self._store_in(saved.folder).restore(saved)
         return None
 
-    def _store_in(self, folder: str) -> PositionStore:
-        return PositionStore(self._worker, self._mesh, self._shard_folder / checked_name(folder))
+    def _store_in(self, folder: str) -> CheckpointStore:
+        return CheckpointStore(self._worker, self._mesh, self._shard_folder / checked_name(folder))
 
     def _take_over(self, order: orders.TakeState) -> None:
         cluster = self._setup.settings.cluster
         transfer = self._transfer = RankTransfer(
             self._worker, cluster, order.ticket, self._reception
         )
-        position = transfer.receive_position()
+        checkpoint = transfer.receive_checkpoint()
 
         def arrive() -> None:
             with self._worker.pausing():
-                transfer.receive_vectors(position)
+                transfer.receive_vectors(checkpoint)
                 self._stay_paused()
             transfer.mesh.close()
             self._transfer = None
 
-        self._worker.take_over(position, arrive)
+        self._worker.take_over(checkpoint, arrive)
         self._obey(order.work)
 
     def _at_pause_point(self) -> None:

@@ -1,4 +1,4 @@
-"""Sending a rank's position and vectors to its successor, over a mesh of just those two."""
+"""Sending a rank's checkpoint and vectors to its successor, over a mesh of just those two."""
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -9,7 +9,7 @@ from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_point, memory_fault_point
-from qshard.rank.position import RankPosition
+from qshard.rank.checkpoint import RankCheckpoint
 from qshard.rank.worker import Worker
 from qshard.wire.cluster_file import ClusterFile
 
@@ -42,21 +42,21 @@ class RankTransfer:
         )
 
     def send(self) -> None:
-        position = self._worker.position()
+        checkpoint = self._worker.checkpoint()
         with self._naming_the_rank():
-            self.mesh.all_gather(codec.encode(position))
-            self._move(self._worker.vectors[: position.vectors])
-        self._compare(position)
+            self.mesh.all_gather(codec.encode(checkpoint))
+            self._move(self._worker.vectors[: checkpoint.vectors])
+        self._compare(checkpoint)
 
-    def receive_position(self) -> RankPosition:
+    def receive_checkpoint(self) -> RankCheckpoint:
         with self._naming_the_rank():
-            return codec.decode(self.mesh.all_gather(b"")[_SENDER], RankPosition)
+            return codec.decode(self.mesh.all_gather(b"")[_SENDER], RankCheckpoint)
 
-    def receive_vectors(self, position: RankPosition) -> None:
+    def receive_vectors(self, checkpoint: RankCheckpoint) -> None:
         with self._naming_the_rank():
-            self._move(self._worker.vectors[: position.vectors])
+            self._move(self._worker.vectors[: checkpoint.vectors])
         memory_fault_point("handover.received", self._worker.vectors[0])
-        self._compare(position)
+        self._compare(checkpoint)
 
     def _move(self, vectors: Sequence[Floats]) -> None:
         size = min(-(-len(vectors[0]) * len(vectors) // 2), _MOST_PIECE_DOUBLES)
@@ -71,8 +71,8 @@ class RankTransfer:
             else:
                 self.mesh.exchange_buffers(self._worker.team, {}, {_SENDER: piece})
 
-    def _compare(self, position: RankPosition) -> None:
-        fingerprint = self._worker.fingerprint(position.vectors)
+    def _compare(self, checkpoint: RankCheckpoint) -> None:
+        fingerprint = self._worker.fingerprint(checkpoint.vectors)
         with self._naming_the_rank():
             if len(set(self.mesh.all_gather(fingerprint))) > 1:
                 raise CorruptionError("the successor holds other values than the rank that leaves")

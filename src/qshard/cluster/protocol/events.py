@@ -27,7 +27,7 @@ NoticeKind: TypeAlias = Literal[
     "adopted",  # a new leader goes on with the last one's ranks
     "leaving",  # a machine is drained, or its node has had SIGTERM
     "handed_over",  # spares took some machines' ranks in the middle of a step
-    "position",  # a position inside a step is used, or cannot be saved or used
+    "position",  # a checkpoint inside a step is used, or cannot be saved or used
     "slow",  # a machine holds the others up
     "set_aside",  # a machine that keeps failing, or is slow, is no longer used
     "ledger",  # the cluster's own etcd would not survive one more loss

@@ -23,9 +23,9 @@ from qshard.progress import Progress
 from qshard.rank.requests import Report, Request
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
+from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.retention import Retention
 from qshard.storage.saved_files import SavedFile
-from qshard.storage.saved_position import SavedPosition
 from qshard.storage.shard_owner import UNSHARED, ShardOwner
 from qshard.storage.state import StoredState
 
@@ -167,7 +167,7 @@ class Roster(Struct, frozen=True):
     notice: tuple[NoticeKind, str] | None
     """About the rank count. Only the epoch's first commit records it."""
     speeds: Speeds | None = None
-    """Those that steered the placement. A position is of use only with the same."""
+    """Those that steered the placement. A checkpoint is of use only with the same."""
     is_watched: bool = False
     """Whether the ranks take the time to find where any damage arises."""
 
@@ -261,7 +261,7 @@ class SavePosition(_HandoverMessage, frozen=True):
 class RestorePosition(_HandoverMessage, frozen=True):
     """Have idle ranks check their files. If all are intact, the next `Work` uses them."""
 
-    saved: SavedPosition
+    saved: Checkpoint
 
 
 class GoOn(_HandoverMessage, frozen=True):

@@ -1,12 +1,12 @@
-"""Pauses a rank group for a saved position: when losses make it pay, or before machines leave."""
+"""Pauses a rank group for a checkpoint: when losses make it pay, or before machines leave."""
 
 import asyncio
 import math
 from collections.abc import Callable
 
+from qshard.cluster.coordinator.checkpoints import Checkpoints
 from qshard.cluster.coordinator.handover import Handover
 from qshard.cluster.coordinator.membership import Machine, Membership
-from qshard.cluster.coordinator.positions import Positions
 from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnOtherRanks
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
@@ -17,19 +17,19 @@ _ESTIMATE_ERROR = 2
 """The estimates of a step's end, and of a save, may be too low by this factor."""
 
 
-class PositionSaver:
+class CheckpointSaver:
     """Runs beside a group's requests. `stranded` lists its machines that leave with no spare."""
 
     def __init__(
         self,
-        positions: Positions,
+        checkpoints: Checkpoints,
         group: RankGroup,
         handover: Handover,
         membership: Membership,
         timeouts: Timeouts,
         stranded: Callable[[], list[Machine]],
     ) -> None:
-        self._positions, self._group, self._handover = positions, group, handover
+        self._checkpoints, self._group, self._handover = checkpoints, group, handover
         self._membership, self._tick_s, self._stranded = membership, timeouts.heartbeat_s, stranded
         self._saved_for: set[Machine] = set()
 
@@ -40,7 +40,7 @@ class PositionSaver:
             if self._must_save_for(stranded):
                 if await self._save():
                     self._saved_for = set(self._stranded())
-            elif not is_handover_near() and self._positions.is_due(self._group):
+            elif not is_handover_near() and self._checkpoints.is_due(self._group):
                 await self._save()
             all_leave = stranded and self._saved_for >= self._group.counts.keys()
             if all_leave and self._notice_s(stranded) < self._left_s:
@@ -74,8 +74,8 @@ class PositionSaver:
         if self._saved_for.issuperset(stranded):
             return False
         group, left_s, notice_s = self._group, self._left_s, self._notice_s(stranded)
-        unsaved_s, save_s = self._positions.unsaved_s(group), self._positions.save_s(group)
-        if unsaved_s + self._positions.earlier_s < save_s or not group.is_worth_saving(unsaved_s):
+        unsaved_s, save_s = self._checkpoints.unsaved_s(group), self._checkpoints.save_s(group)
+        if unsaved_s + self._checkpoints.earlier_s < save_s or not group.is_worth_saving(unsaved_s):
             return False
         is_in_doubt = left_s + _ESTIMATE_ERROR * save_s < notice_s < _ESTIMATE_ERROR * left_s
         return is_in_doubt or notice_s < left_s + _ESTIMATE_ERROR * self._tick_s
@@ -84,7 +84,7 @@ class PositionSaver:
         """Return False if the request ended before the ranks came to a pause point."""
         async with self._group.staging:
             await self._handover.pause()
-            writing = await self._positions.save(self._group, self._handover)
+            writing = await self._checkpoints.save(self._group, self._handover)
             self._handover.resume()
         if writing:
             await writing

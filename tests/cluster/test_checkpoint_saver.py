@@ -1,4 +1,4 @@
-"""Whether a notice is worth a saved position, early in a request."""
+"""Whether a notice is worth a checkpoint, early in a request."""
 
 import asyncio
 from types import SimpleNamespace
@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
+from qshard.cluster.coordinator.checkpoint_saver import CheckpointSaver
+from qshard.cluster.coordinator.checkpoints import Checkpoints
 from qshard.cluster.coordinator.homes import Safety
-from qshard.cluster.coordinator.position_saver import PositionSaver
-from qshard.cluster.coordinator.positions import Positions
 from qshard.cluster.coordinator.reservation import Reservation
 from qshard.procedures.procedure import Ask
 from qshard.wire import clock
@@ -27,53 +27,53 @@ from qshard.wire.cluster_file import Timeouts
 def test_earlier_work_counts_if_it_would_be_lost_too(monkeypatch, loads_vectors, is_safe, is_saved):
     """The notice of 30 s comes 10 s into a request of 600, and a save takes 20."""
     monkeypatch.setattr(clock, "now", now := Mock(return_value=0.0))
-    job = Mock(saved_position=None)
-    job.entry.steps.recent, job.entry.saved_position = (), None
+    job = Mock(checkpoint=None)
+    job.entry.steps.recent, job.entry.checkpoint = (), None
     job.procedure.loads_vectors = loads_vectors
-    positions, group = Positions(job), Mock(progress=SimpleNamespace(left_s=590))
-    monkeypatch.setattr(positions, "save_s", lambda _: 20)
+    checkpoints, group = Checkpoints(job), Mock(progress=SimpleNamespace(left_s=590))
+    monkeypatch.setattr(checkpoints, "save_s", lambda _: 20)
     membership = SimpleNamespace(deadline_of=lambda _: now() + 30)
-    saver = PositionSaver(positions, group, None, membership, Timeouts(), list)
-    with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
+    saver = CheckpointSaver(checkpoints, group, None, membership, Timeouts(), list)
+    with checkpoints.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
         now.return_value += 600
     if is_safe is not None:
-        positions.note_save(is_safe)
-    with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
+        checkpoints.note_save(is_safe)
+    with checkpoints.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
         now.return_value += 10
         assert saver._must_save_for(["leaver"]) == is_saved
 
 
-def test_the_work_for_which_a_position_is_awaited_includes_earlier_stages(monkeypatch):
+def test_the_work_for_which_a_checkpoint_is_awaited_includes_earlier_stages(monkeypatch):
     """It is saved 10 s into a stage after an unsaved one of 600, and 5 s after it is loaded."""
     monkeypatch.setattr(clock, "now", now := Mock(return_value=0.0))
-    monkeypatch.setattr("qshard.cluster.coordinator.positions.inputs_of", Mock())
-    monkeypatch.setattr("qshard.cluster.coordinator.positions.without_saves", Mock())
+    monkeypatch.setattr("qshard.cluster.coordinator.checkpoints.inputs_of", Mock())
+    monkeypatch.setattr("qshard.cluster.coordinator.checkpoints.without_saves", Mock())
     report = Mock(problem="", attempts=(), file=None)
-    monkeypatch.setattr("qshard.cluster.coordinator.positions._reports_in", lambda _: [report])
-    job = Mock(saved_position=None, speeds=None)
+    monkeypatch.setattr("qshard.cluster.coordinator.checkpoints._reports_in", lambda _: [report])
+    job = Mock(checkpoint=None, speeds=None)
     group = Mock(counts={}, has_adopted_steps=False, ask_idle=AsyncMock())
-    job.entry.steps.recent, job.entry.saved_position = (), None
+    job.entry.steps.recent, job.entry.checkpoint = (), None
     group.excusing = AsyncMock(return_value=Safety(is_safe=True, is_settled=True))
-    positions = Positions(job)
+    checkpoints = Checkpoints(job)
 
-    def keep_position(saved, _):
-        job.saved_position = saved
+    def keep_checkpoint(saved, _):
+        job.checkpoint = saved
         return asyncio.ensure_future(asyncio.sleep(0))
 
     async def save_after(seconds):
         round_ = Mock(began_at=now(), ticket=group.paused_work.ticket)
-        with positions.awaiting(round_, Ask(None), {}):
+        with checkpoints.awaiting(round_, Ask(None), {}):
             now.return_value += seconds
-            await (await positions.save(group, AsyncMock()))
-        return job.saved_position.earlier_seconds, job.saved_position.work_seconds
+            await (await checkpoints.save(group, AsyncMock()))
+        return job.checkpoint.earlier_seconds, job.checkpoint.work_seconds
 
-    job.keep_position = keep_position
-    with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
+    job.keep_checkpoint = keep_checkpoint
+    with checkpoints.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
         now.return_value += 600
     assert asyncio.run(save_after(10)) == (600, 10)
     job.epoch = 2
-    positions.begin_anew()
-    assert asyncio.run(positions.restore(group, Ask(None), {}))
+    checkpoints.begin_anew()
+    assert asyncio.run(checkpoints.restore(group, Ask(None), {}))
     assert asyncio.run(save_after(5)) == (600, 15)
 
     async def await_change(_):
@@ -83,5 +83,5 @@ def test_the_work_for_which_a_position_is_awaited_includes_earlier_stages(monkey
     reservation = Reservation("", MagicMock(), Mock(), membership, Timeouts(), Mock())
     monkeypatch.setattr(reservation, "_wait_in_queue", AsyncMock())
     job.seating.counts, began_at = (), now()
-    asyncio.run(reservation._await_ranks_of_position(job))
+    asyncio.run(reservation._await_ranks_of_checkpoint(job))
     assert now() - began_at == 615

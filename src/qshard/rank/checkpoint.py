@@ -31,7 +31,7 @@ class CarriedOver(Struct, frozen=True):
     targets: tuple[HeldTarget, ...] = ()
 
 
-class RankPosition(Struct, frozen=True):
+class RankCheckpoint(Struct, frozen=True):
     """A rank at a pause point."""
 
     carried: CarriedOver

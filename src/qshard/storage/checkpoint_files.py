@@ -1,4 +1,4 @@
-"""The files of a saved position: a header, and then vectors in packed blocks.
+"""The files of a checkpoint: a header, and then vectors in packed blocks.
 
 A block is its packing in one word, and then its words as the packer leaves them.
 """
@@ -30,8 +30,8 @@ def _address_of(words: Ints) -> int:
     return words.ctypes.data // _WORD_BYTES
 
 
-class PositionReader(HashedSource):
-    """Fills buffers from a position's file, which stays open until `close`."""
+class CheckpointReader(HashedSource):
+    """Fills buffers from a checkpoint's file, which stays open until `close`."""
 
     def __init__(self, path: AnyPlace, on_progress: Callable[[], None]) -> None:
         super().__init__(path, on_progress)
@@ -65,7 +65,7 @@ class PositionReader(HashedSource):
 
 
 class _Upload(HashedFile):
-    """Writes a position's file to a bucket, which has no room to measure and no name to sync."""
+    """Writes a checkpoint's file to a bucket, which has no room to measure and no name to sync."""
 
     def __init__(self, path: FilePlace, on_progress: Callable[[], None]) -> None:
         super().__init__(path, on_progress)
@@ -84,7 +84,7 @@ class _Upload(HashedFile):
         return len(piece)
 
 
-def write_position(
+def write_checkpoint(
     path: AnyPlace, header: bytes, vectors: Sequence[Floats], on_progress: Callable[[], None]
 ) -> HashedFile:
     opening = len(header).to_bytes(_WORD_BYTES, "little") + header

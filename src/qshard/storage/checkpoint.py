@@ -1,16 +1,16 @@
-"""The manifest of a position that ranks have saved inside a request."""
+"""The manifest of a checkpoint that ranks have saved inside a request."""
 
 from msgspec import Struct, field
 
 
-class PositionFile(Struct, frozen=True):
+class CheckpointFile(Struct, frozen=True):
     """One rank's file, of which any copy will do."""
 
     size_bytes: int = field(name="size_bytes")
     file_hash: bytes = field(name="file_hash")
 
 
-class SavedPosition(Struct, frozen=True, kw_only=True):
+class Checkpoint(Struct, frozen=True, kw_only=True):
     """All ranks at one pause point of a request. The run's next commit outdates it."""
 
     folder: str = field(name="folder")
@@ -24,7 +24,7 @@ class SavedPosition(Struct, frozen=True, kw_only=True):
     """Those that steered the placement, as MessagePack. Newer ones might give another."""
     spare_bytes: int = field(name="spare_bytes", default=0)
     """What each rank was granted beyond its need. That too steered the placement."""
-    files: tuple[PositionFile, ...] = field(name="files")
+    files: tuple[CheckpointFile, ...] = field(name="files")
     attempts: tuple[str, ...] = field(name="attempts")
     """Those under which the request had written shard files by then."""
     work_seconds: float = field(name="work_seconds")

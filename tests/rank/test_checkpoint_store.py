@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.placement.costs import packed_share
 from qshard.placement.placement import place
-from qshard.rank.position_store import PositionStore
+from qshard.rank.checkpoint_store import CheckpointStore
 from qshard.rank.program import Program
 from qshard.rank.worker import Worker
-from qshard.storage import hashed_files, position_files
-from qshard.storage.saved_position import SavedPosition
+from qshard.storage import checkpoint_files, hashed_files
+from qshard.storage.checkpoint import Checkpoint
 from tests.rank.test_take_over import planned, steps
 from tests.support.meshes import run_on_mesh
 
@@ -33,7 +33,7 @@ def test_other_threads_go_on_from_the_files(name, counts, tmp_path, monkeypatch)
     def save(mesh):
         def at_pause_point():
             if mesh.replay.phase == "backward" and not reports:
-                store = PositionStore(worker, mesh, tmp_path / "saved" / str(machines[mesh.rank]))
+                store = CheckpointStore(worker, mesh, tmp_path / "saved" / str(machines[mesh.rank]))
                 reports.append(store.save(request))
 
         reports, worker = [], Worker(program, mesh, 3, tmp_path, at_pause_point=at_pause_point)
@@ -44,12 +44,12 @@ def test_other_threads_go_on_from_the_files(name, counts, tmp_path, monkeypatch)
             Worker(program, mesh, 2, tmp_path, at_pause_point=int),
             machines[mesh.rank],
         )
-        store = PositionStore(worker, mesh, disks / str(machine))
+        store = CheckpointStore(worker, mesh, disks / str(machine))
         problem = store.restore(saved).problem
         return bits_of(worker), problem
 
     wanted, reports = zip(*run_on_mesh(save, counts), strict=True)
-    saved = SavedPosition(
+    saved = Checkpoint(
         folder="",
         inputs="",
         arrangement=reports[0].arrangement,
@@ -73,9 +73,9 @@ def test_other_threads_go_on_from_the_files(name, counts, tmp_path, monkeypatch)
 def test_a_large_file_takes_the_memory_of_one_piece(tmp_path):
     vector, loaded = np.arange(1 << 23, dtype=float), np.zeros(1 << 23)
     tracemalloc.start()
-    written = position_files.write_position(tmp_path / "file", b"header", [vector], int).so_far
-    assert not position_files.PositionReader(tmp_path / "file", int).check(written)
-    reader = position_files.PositionReader(tmp_path / "file", int)
+    written = checkpoint_files.write_checkpoint(tmp_path / "file", b"header", [vector], int).so_far
+    assert not checkpoint_files.CheckpointReader(tmp_path / "file", int).check(written)
+    reader = checkpoint_files.CheckpointReader(tmp_path / "file", int)
     assert reader.read_header() == b"header"
     reader.read_vectors([loaded])
     _, peak_bytes = tracemalloc.get_traced_memory()
@@ -85,10 +85,10 @@ def test_a_large_file_takes_the_memory_of_one_piece(tmp_path):
 
 def saved_and_loaded(path, vectors, alter=lambda data: data):
     """Return the reader, with any problem, and what it read."""
-    written = position_files.write_position(path, b"header", vectors, int).so_far
+    written = checkpoint_files.write_checkpoint(path, b"header", vectors, int).so_far
     path.write_bytes(alter(path.read_bytes()))
     loaded = [np.full(len(vector), np.nan) for vector in vectors]
-    with closing(position_files.PositionReader(path, int)) as reader:
+    with closing(checkpoint_files.CheckpointReader(path, int)) as reader:
         reader.read_header()
         reader.read_vectors(loaded)
     reader.require(written)

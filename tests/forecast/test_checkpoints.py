@@ -1,10 +1,10 @@
-"""The rule for saving positions agrees with steps that are struck at random."""
+"""The rule for saving checkpoints agrees with steps that are struck at random."""
 
 import random
 
 import pytest
 
-from qshard.forecast.positions import expected_step_s, is_save_due, positions_per_step
+from qshard.forecast.checkpoints import checkpoints_per_step, expected_step_s, is_save_due
 
 
 def mean_step_s(step_s, save_s, losses_per_s, restart_s, steps=400):
@@ -25,13 +25,13 @@ def mean_step_s(step_s, save_s, losses_per_s, restart_s, steps=400):
 
 
 def test_the_rule_gives_the_forecast_time():
-    positions = positions_per_step(180, 8, 1 / 180)
+    checkpoints = checkpoints_per_step(180, 8, 1 / 180)
     times = [expected_step_s(180, 8, 1 / 180, count, 20) for count in range(12)]
-    assert times[positions] == min(times) < 0.8 * times[0]
-    assert mean_step_s(180, 8, 1 / 180, 20) == pytest.approx(times[positions], rel=0.05)
+    assert times[checkpoints] == min(times) < 0.8 * times[0]
+    assert mean_step_s(180, 8, 1 / 180, 20) == pytest.approx(times[checkpoints], rel=0.05)
 
 
 @pytest.mark.parametrize("losses_per_s", [0, 1 / 7200])
 def test_nothing_is_saved_while_losses_are_rare(losses_per_s):
-    assert positions_per_step(60, 10, losses_per_s) == 0
+    assert checkpoints_per_step(60, 10, losses_per_s) == 0
     assert not any(is_save_due(30, left_s, 10, losses_per_s) for left_s in (None, 0, 30))

@@ -1,4 +1,4 @@
-"""A run's saved position: when one is due, which request it belongs to, and whether to use it."""
+"""A run's checkpoint: when one is due, which request it belongs to, and whether to use it."""
 
 import asyncio
 import logging
@@ -18,13 +18,13 @@ from qshard.cluster.coordinator.membership import Machine, Round
 from qshard.cluster.coordinator.rank_group import RankGroup, listing
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
-from qshard.forecast.positions import is_save_due, save_seconds
+from qshard.forecast.checkpoints import is_save_due, save_seconds
 from qshard.procedures.procedure import Ask, Procedure
-from qshard.rank.requests import Operate, PositionReply, Prepare, Request, Step, without_saves
+from qshard.rank.requests import CheckpointReply, Operate, Prepare, Request, Step, without_saves
+from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.manifest import PSI, RunEntry, progress_of
 from qshard.storage.retention import attempt_order
-from qshard.storage.saved_files import files_of_position
-from qshard.storage.saved_position import SavedPosition
+from qshard.storage.saved_files import files_of_checkpoint
 from qshard.units import duration
 from qshard.wire import clock
 
@@ -36,7 +36,7 @@ _LOSSES: tuple[orders.Cause, ...] = ("crash", "link", "stall")
 _KEPT_PER_LOSS = 0.9
 """Of the evidence on the rate of losses. So about the last ten count."""
 _MOST_USES = 8
-"""After so many failed attempts a position may itself be the cause. Damage counts as all."""
+"""After so many failed attempts a checkpoint may itself be the cause. Damage counts as all."""
 
 log = logging.getLogger(__name__)
 
@@ -45,7 +45,7 @@ class LossRate:
     """How often a run loses its ranks. A new leader starts from the ledger's recent steps."""
 
     def __init__(self, entry: RunEntry) -> None:
-        steps, saved = entry.steps.recent, entry.saved_position
+        steps, saved = entry.steps.recent, entry.checkpoint
         self._losses = float(sum(step.retries for step in steps) + bool(saved))
         self._earlier_s = sum(step.seconds for step in steps) + (saved.work_seconds if saved else 0)
 
@@ -65,37 +65,37 @@ class LossRate:
 
 @dataclass
 class _Awaited:
-    """The request whose answer the job is waiting for. Only its positions are saved."""
+    """The request whose answer the job is waiting for. Only its checkpoints are saved."""
 
     round_: Round
     ask: Ask
     held: Mapping[str, int]
     saved_s: float
-    """The work that its last position holds."""
+    """The work that its last checkpoint holds."""
     unsaved_since: float
 
 
-class Positions:
-    """Saves and restores the positions of one job, over all its rank groups."""
+class Checkpoints:
+    """Saves and restores the checkpoints of one job, over all its rank groups."""
 
     def __init__(self, job: "RunJob") -> None:
         self.losses = LossRate(job.entry)
         self._job = job
         self._awaited: _Awaited | None = None
-        self._save_s = saved.save_seconds if (saved := job.saved_position) else None
+        self._save_s = saved.save_seconds if (saved := job.checkpoint) else None
         self._uses, self._restored_s = 0, 0.0
         self._reached_in = -1
-        """The last epoch whose ranks have come to the saved position's request."""
+        """The last epoch whose ranks have come to the checkpoint's request."""
         self._failed_saves, self._next_save_at = 0, -math.inf
         self._unsaved_s = 0.0
         """The work of the ranks' earlier requests that no safe vector holds."""
         self._held_s = 0.0
-        """The part of that which the saved position holds."""
+        """The part of that which the checkpoint holds."""
 
     @property
     def earlier_s(self) -> float:
         """The work of earlier requests, whose vectors a machine that leaves would take with it."""
-        return self._unsaved_s - (self._held_s if self._job.saved_position else 0.0)
+        return self._unsaved_s - (self._held_s if self._job.checkpoint else 0.0)
 
     def begin_anew(self) -> None:
         """Forget the work of the last ranks."""
@@ -116,8 +116,8 @@ class Positions:
 
     def seated(self, counts: dict[Machine, int]) -> dict[Machine, int]:
         """Swap like machines in a roster, so that those which saved a rank get it again."""
-        position, machines = self._job.saved_position, list(counts)
-        saved = position.machines if position else Counter(self._job.home)
+        checkpoint, machines = self._job.checkpoint, list(counts)
+        saved = checkpoint.machines if checkpoint else Counter(self._job.home)
         if len(saved) != len(counts):
             return counts
         if sorted(saved.values()) == sorted(counts.values()):
@@ -133,8 +133,8 @@ class Positions:
 
     @contextmanager
     def awaiting(self, round_: Round, ask: Ask, held: Mapping[str, int] | None) -> Iterator[None]:
-        """Let a request have positions, unless it is a proof, or only leads up to a saved one."""
-        is_ahead = self._job.saved_position and self._reached_in != self._job.epoch
+        """Let a request have checkpoints, unless it is a proof, or only leads up to a saved one."""
+        is_ahead = self._job.checkpoint and self._reached_in != self._job.epoch
         if held is not None and not (ask.is_interlude and is_ahead):
             self._awaited = _Awaited(round_, ask, held, self._restored_s, round_.began_at)
         try:
@@ -166,13 +166,13 @@ class Positions:
         return fault_point("position.due") or (pays and group.is_worth_saving(unsaved_s))
 
     async def save(self, group: RankGroup, handover: Handover) -> asyncio.Future[None] | None:
-        """Have the paused ranks save their position. Return the write that names it, if any."""
+        """Have the paused ranks save their checkpoint. Return the write that names it, if any."""
         job, awaited, began_at = self._job, self._awaited, clock.now()
         if not (awaited and awaited.round_.ticket == group.paused_work.ticket and group.is_trusted):
             return None
-        order = orders.SavePosition(0, job.new_position_folder())
+        order = orders.SavePosition(0, job.new_checkpoint_folder())
         reports = _reports_in(await handover.ask_ranks(list(group.counts), order))
-        saved = SavedPosition(
+        saved = Checkpoint(
             folder=order.folder,
             inputs=inputs_of(awaited.ask, job.procedure, awaited.held),
             arrangement=reports[0].arrangement,
@@ -186,10 +186,10 @@ class Positions:
             earlier_seconds=self._unsaved_s,
         )
         if not (problem := self._problem_in(reports, group)):
-            copying = job.secure(files_of_position(saved), replaces=bool(job.saved_position))
+            copying = job.secure(files_of_checkpoint(saved), replaces=bool(job.checkpoint))
             safety = await group.excusing(awaited.round_, copying)
             if any(machine.lost for machine in group.counts) and not safety.is_safe:
-                return None  # The request has failed, and the earlier position may be whole.
+                return None  # The request has failed, and the earlier checkpoint may be whole.
             problem = listing(safety.lost_on) and f"{listing(safety.lost_on)} lost a file at once"
         now = clock.now()
         if problem:
@@ -197,18 +197,18 @@ class Positions:
             self._next_save_at = now + (now - awaited.unsaved_since) * self._failed_saves
             if self._failed_saves == 1:
                 job.announce("position", f"no position inside the step can be saved: {problem}")
-            return job.keep_position(job.saved_position, group.work_s)
+            return job.keep_checkpoint(job.checkpoint, group.work_s)
         awaited.saved_s, self._held_s = saved.work_seconds, saved.earlier_seconds
         awaited.unsaved_since, self._save_s = now, now - began_at
         self._uses, self._failed_saves, self._reached_in = 0, 0, job.epoch
         log.info("%s saves %.1f s of a step, in %.1f s", job.run, awaited.saved_s, self._save_s)
-        naming = job.keep_position(replace(saved, save_seconds=self._save_s), group.work_s)
+        naming = job.keep_checkpoint(replace(saved, save_seconds=self._save_s), group.work_s)
         naming.add_done_callback(lambda _: job.note_named(safety))
         return naming
 
     async def restore(self, group: RankGroup, ask: Ask, held: Mapping[str, int]) -> Request | None:
-        """Have idle ranks load the position of this work. Return the request that it needs."""
-        job, saved = self._job, self._job.saved_position
+        """Have idle ranks load the checkpoint of this work. Return the request that it needs."""
+        job, saved = self._job, self._job.checkpoint
         if not saved or self._reached_in == job.epoch or group.has_adopted_steps:
             return None
         if saved.inputs != inputs_of(ask, job.procedure, held):
@@ -216,7 +216,7 @@ class Positions:
         self._reached_in = job.epoch
         if self._uses >= _MOST_USES:
             job.announce("position", "the saved position may be at fault, so the step starts again")
-            await job.keep_position(None, 0.0)
+            await job.keep_checkpoint(None, 0.0)
             return None
         problem = "it needs as many ranks on each machine as saved it"
         machines = {machine.name: count for machine, count in group.counts.items()}
@@ -231,15 +231,15 @@ class Positions:
                 self._restored_s, kept = saved.work_seconds, duration(saved.work_seconds)
                 self._unsaved_s = self._held_s = saved.earlier_seconds
                 job.announce("position", f"the step goes on from a saved position, {kept} into it")
-                await job.keep_position(replace(saved, machines=machines), saved.work_seconds)
+                await job.keep_checkpoint(replace(saved, machines=machines), saved.work_seconds)
                 return without_saves(request)
         job.announce("position", f"the step starts again without its saved position: {problem}")
         return None
 
-    async def _load(self, group: RankGroup, saved: SavedPosition) -> PositionReply:
+    async def _load(self, group: RankGroup, saved: Checkpoint) -> CheckpointReply:
         """Have each rank get its file and load it. If one is damaged, a copy takes its place."""
         job, order, machines = self._job, orders.RestorePosition(0, saved), list(group.counts)
-        homes, files, reply = job.context.store.homes, files_of_position(saved), None
+        homes, files, reply = job.context.store.homes, files_of_checkpoint(saved), None
 
         async def bring_files() -> None:
             if homes and (reply is None or await homes.repair(job.run, files)):
@@ -250,7 +250,7 @@ class Positions:
             reply = _reports_in(await group.ask_idle(machines, order, bring_files))[0]
         return reply
 
-    def _problem_in(self, reports: Sequence[PositionReply], group: RankGroup) -> str:
+    def _problem_in(self, reports: Sequence[CheckpointReply], group: RankGroup) -> str:
         for rank, report in enumerate(reports):
             if report.problem:
                 return f"{group.name_of(rank)}: {report.problem}"
@@ -283,10 +283,10 @@ def inputs_of(ask: Ask, procedure: Procedure, held: Mapping[str, int]) -> str:
 
 def has_files_from_before_a_loss(before: RunEntry, after: RunEntry) -> bool:
     """Tell whether a commit names shard files that an earlier epoch's ranks wrote for it."""
-    pending = before.saved_position.attempts if before.saved_position else ()
+    pending = before.checkpoint.attempts if before.checkpoint else ()
     orders_ = filter(None, map(attempt_order, after.attempts.intersection(pending)))
     return any(epoch < after.epoch for epoch, _ in orders_)
 
 
-def _reports_in(answers: Iterable[orders.Complied]) -> list[PositionReply]:
-    return [codec.decode(own, PositionReply) for answer in answers for own in answer.by_rank]
+def _reports_in(answers: Iterable[orders.Complied]) -> list[CheckpointReply]:
+    return [codec.decode(own, CheckpointReply) for answer in answers for own in answer.by_rank]

@@ -1,4 +1,4 @@
-"""A step goes on from a saved position after a loss. If that fails, the step is run again."""
+"""A step goes on from a checkpoint after a loss. If that fails, the step is run again."""
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -27,7 +27,7 @@ from tests.support.etcd import eventually
 
 
 class ForcedSave:
-    """Holds rank 0 at a pause point until the leader wants a position, and again after the save."""
+    """Holds rank 0 at a pause point until the leader wants a checkpoint, and after the save."""
 
     def __init__(self, arm, **where):
         self._arm, self._point = arm, arm("rank.pause_point", "pause", rank=0, **where)
@@ -40,7 +40,7 @@ class ForcedSave:
         held.resume()
 
     def make(self):
-        """Return when the ledger names the position. Rank 0 never goes on from it by itself."""
+        """Return when the ledger names the checkpoint. Rank 0 never goes on from it by itself."""
         going_on = self._arm("handover.rank", "hang", stage="GoOn", rank=0)
         named = self._arm("position.after", "damage")
         self.begin()
@@ -48,7 +48,7 @@ class ForcedSave:
         return eventually(lambda: going_on.firings)[0]
 
 
-def position_files(cluster):
+def checkpoint_files(cluster):
     return found_in(cluster.folder, "**/position-*/*")
 
 
@@ -65,15 +65,15 @@ def finish(spot, planned_ranks=2):
     seen = [*spot.seen, *spot.events]
     assert_matches_reference_run(spot.client, "a", seen, planned_ranks=planned_ranks)
     assert not spot.client.verify("a").problems
-    eventually(lambda: not position_files(spot.cluster))
+    eventually(lambda: not checkpoint_files(spot.cluster))
 
 
-def test_a_position_outlives_a_machine_its_disk_and_the_leader(standing, arm):
+def test_a_checkpoint_outlives_a_machine_its_disk_and_the_leader(standing, arm):
     """It is in the last step, after the ranks have written its shard files."""
     spot, save = Spot(standing, slots=2), ForcedSave(arm, step=2, phase="backward")
     spot.train(2, min_ranks=4)
     first = save.make().where["node"]
-    assert len(position_files(spot.cluster)) == 8
+    assert len(checkpoint_files(spot.cluster)) == 8
     again = arm("rank.pause_point", "damage", step=2, phase="forward")
     spot.cluster.kill(0)
     lose_with_its_disk(spot.cluster, first)
@@ -82,7 +82,7 @@ def test_a_position_outlives_a_machine_its_disk_and_the_leader(standing, arm):
     assert went_on(spot.client) == [True] and not again.firings
 
 
-def test_the_next_allocation_goes_on_from_the_position_of_the_last(standing, arm, tmp_path):
+def test_the_next_allocation_goes_on_from_the_checkpoint_of_the_last(standing, arm, tmp_path):
     cluster = standing(timeouts=replace(EAGER, refuse_s=600), shard_folder=str(tmp_path / "all"))
     cluster.start(0, slots=0, notice_s=600)
     cluster.start(1, 2, notice_s=600)
@@ -100,17 +100,17 @@ def test_the_next_allocation_goes_on_from_the_position_of_the_last(standing, arm
     arm("handover.rank", "hang", stage="GoOn", rank=0, epoch=cluster.client.look_up("a")[1].epoch)
     save.begin(end_the_allocation)
     assert [cluster.nodes.pop(index).wait(100) for index in (0, 1, 2)] == [0, 0, 0]
-    assert len(position_files(cluster)) == 2
+    assert len(checkpoint_files(cluster)) == 2
     cluster.start(0, slots=0)
     cluster.start(3, 4)
     seen = list(train(cluster.client, "a", 3, ranks=2, min_ranks=2))
     assert_matches_reference_run(cluster.client, "a", cluster.client.history("a"), planned_ranks=2)
     assert seen and went_on(cluster.client) == [True]
-    eventually(lambda: not position_files(cluster))
+    eventually(lambda: not checkpoint_files(cluster))
 
 
 @pytest.mark.usefixtures("new_kind")
-def test_every_kind_of_run_goes_on_from_a_position(standing, arm):
+def test_every_kind_of_run_goes_on_from_a_checkpoint(standing, arm):
     spot = Spot(standing, spares=0)
     options = {"ranks": 2, "threads": 1, "exact": False, "cluster": spot.cluster.path}
 
@@ -195,7 +195,7 @@ def test_saving_and_fetching_take_no_copy_of_a_vector(standing, arm):
     assert usual > 2 * 128 and max(saving, restoring) < usual + 24
 
 
-def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm):
+def test_a_fault_at_any_stage_of_a_checkpoint_costs_at_most_the_step(standing, arm):
     spot, runs = Spot(standing, spares=0), iter(range(100))
 
     def outcome_of(strike):
@@ -203,7 +203,7 @@ def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm
         events = train(spot.client, run, 3, ranks=2, min_ranks=2)
         strike(save)
         assert_matches_reference_run(spot.client, run, list(events), planned_ranks=2)
-        eventually(lambda: not position_files(spot.cluster))
+        eventually(lambda: not checkpoint_files(spot.cluster))
         return went_on(spot.client, run)
 
     def after_a_kill(save, damage=int):
@@ -212,7 +212,7 @@ def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm
         rank.kill()
 
     def alter(*copies):
-        files = [path for path in position_files(spot.cluster) if path.name.startswith("000000")]
+        files = [path for path in checkpoint_files(spot.cluster) if path.name.startswith("000000")]
         for path in (files[copy] for copy in copies):
             *data, last = path.read_bytes()
             path.write_bytes(bytes([*data, last ^ 1]))
@@ -251,7 +251,7 @@ def test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines(stan
 
 
 @pytest.mark.parametrize("lost", [1, 2])
-def test_a_position_of_unequal_machines_outlives_the_disk_of_each(standing, arm, lost):
+def test_a_checkpoint_of_unequal_machines_outlives_the_disk_of_each(standing, arm, lost):
     cluster = standing(timeouts=replace(EAGER, refuse_s=600))
     for index in 0, 1, 2:
         cluster.start(index, slots=index)
@@ -264,7 +264,7 @@ def test_a_position_of_unequal_machines_outlives_the_disk_of_each(standing, arm,
     assert went_on(cluster.client) == [True]
 
 
-def test_a_rank_that_dies_while_its_position_is_copied_costs_at_most_the_step(standing, arm):
+def test_a_rank_that_dies_while_its_checkpoint_is_copied_costs_at_most_the_step(standing, arm):
     spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="hamiltonian")
     spot.train(3, min_ranks=2)
     writing = arm("position.writing", "damage", rank=0)  # It only counts.
@@ -275,7 +275,7 @@ def test_a_rank_that_dies_while_its_position_is_copied_costs_at_most_the_step(st
     finish(spot)
 
 
-def test_a_position_outlives_the_only_machine_of_its_run(standing, arm):
+def test_a_checkpoint_outlives_the_only_machine_of_its_run(standing, arm):
     spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="backward")
     events = train(spot.client, "a", 2, ranks=1)
     lose_with_its_disk(spot.cluster, save.make().where["node"])

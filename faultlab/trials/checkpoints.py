@@ -1,4 +1,4 @@
-"""Kills, pauses or cuts off one party of a saved position, at each stage of its save and use."""
+"""Kills, pauses or cuts off one party of a checkpoint, at each stage of its save and use."""
 
 import shutil
 import signal
@@ -61,7 +61,7 @@ def strike_each_stage(lab: Lab, party: Party, blow: str) -> None:
 
 
 def _strike(cluster: Cluster, job: Job, party: Party, blow: str, stage: str) -> bool:
-    """Have a position saved, and perhaps used. Return False if the step ended before the pause."""
+    """Have a checkpoint saved, and perhaps used. Return False if the step ended first."""
     lab, began = cluster.lab, time.time()
     cluster.await_health()
     for name in filter(cluster.slots_of, cluster.names):  # No earlier blow is to move the ranks.
@@ -86,24 +86,24 @@ def _strike(cluster: Cluster, job: Job, party: Party, blow: str, stage: str) -> 
     for firing in point.firings:
         with strike_at(firing, cluster, victim, blow):
             if blow == "kill":
-                _remove_positions(cluster, victim)
+                _remove_checkpoints(cluster, victim)
             lab.await_steps(2)
         lab.recorder.add(Fired(f"{blow}-{party}-at-{stage}", began))
     return bool(point.firings)
 
 
 def _save_and_lose(cluster: Cluster, name: str) -> None:
-    """End a machine's rank as soon as it has saved a position, and remove that machine's files."""
+    """End a machine's rank once it has saved a checkpoint, and remove that machine's files."""
     lab = cluster.lab
     saved = arm(lab.points, "handover.rank", "hang", stage="GoOn", node=name)
     arm(lab.points, "position.due", "damage")
     _await_firing(lab, saved)
     for firing in saved.firings:
-        _remove_positions(cluster, name)
+        _remove_checkpoints(cluster, name)
         send(signal.SIGKILL, [lab.sandbox.process(firing.pid)])
 
 
-def _remove_positions(cluster: Cluster, name: str) -> None:
+def _remove_checkpoints(cluster: Cluster, name: str) -> None:
     for folder in found_in(cluster.folder_of(name), "shards/*/position-*"):
         shutil.rmtree(folder, ignore_errors=True)
 

@@ -7,9 +7,9 @@ from typing import NamedTuple
 import xxhash
 
 from qshard.cluster.node.settings import NodeSettings
-from qshard.rank.requests import PositionReply, Step
-from qshard.storage.saved_files import files_of_entry, position_file_name
-from qshard.storage.saved_position import PositionFile
+from qshard.rank.requests import CheckpointReply, Step
+from qshard.storage.checkpoint import CheckpointFile
+from qshard.storage.saved_files import checkpoint_file_name, files_of_entry
 
 
 class OwnDiskSettings(NodeSettings, frozen=True):
@@ -40,7 +40,7 @@ class StandInDisks:
         self._cluster, self._snapshots = cluster, {}
         self.damaged_share = 0.0
         self._unnamed = set()
-        """Positions that the ledger has yet to name, and that no lost disk has held."""
+        """Checkpoints that the ledger has yet to name, and that no lost disk has held."""
 
     def wipe(self, node):
         self._unnamed.clear()
@@ -57,7 +57,7 @@ class StandInDisks:
         newcomers = server.newcomers_in(request) if isinstance(request, Step) else []
         if not all(stages.is_tested or request.step == 1 for stages in newcomers):
             world.complain("a position holds the work of an untested machine")
-        return PositionReply(file=PositionFile(len(order.folder), file_hash))
+        return CheckpointReply(file=CheckpointFile(len(order.folder), file_hash))
 
     def restore(self, server, saved):
         """Return the snapshot, or None if some rank's file is not on its machine."""
@@ -75,9 +75,9 @@ class StandInDisks:
             world.complain("ranks go on from a position of another step")
         return snapshot
 
-    def check_position(self, run, entry):
-        """Complain if a position of several machines is named with a lone file, in silence."""
-        if not ((saved := entry.saved_position) and saved.folder in self._unnamed):
+    def check_checkpoint(self, run, entry):
+        """Complain if a checkpoint of several machines is named with a lone file, in silence."""
+        if not ((saved := entry.checkpoint) and saved.folder in self._unnamed):
             return
         self._unnamed.remove(saved.folder)
         world = self._cluster.world
@@ -97,4 +97,4 @@ class StandInDisks:
         return Path(self._cluster.folder, "shards", node.host.name)
 
     def _paths_of(self, server, folder):
-        return [server.shard_folder / folder / position_file_name(at) for at in server.own_ranks]
+        return [server.shard_folder / folder / checkpoint_file_name(at) for at in server.own_ranks]
