@@ -9,8 +9,7 @@ from qshard.chemistry.ansatz.ordering import ordered_for_locality
 from qshard.errors import InputError
 from qshard.formats import BUNDLED_MOLECULES, bundled_molecule
 from qshard.model import reference
-from qshard.model.builder import validate
-from qshard.model.circuit import Gate
+from qshard.model.circuit import Gate, validate
 from tests.support.molecules import hubbard_chain, random_molecule, ring_in_momentum_space
 
 

@@ -7,8 +7,8 @@ from numpy.testing import assert_allclose
 from qshard.errors import InputError
 from qshard.formats import parse_qasm, read_circuit, write_qasm
 from qshard.model import reference
-from qshard.model.builder import CircuitBuilder, validate
-from qshard.model.circuit import Circuit, Gate
+from qshard.model.builder import CircuitBuilder
+from qshard.model.circuit import Circuit, Gate, validate
 from qshard.model.expression import parameter
 from qshard.model.gates import GATES
 from tests.support.random_problems import random_circuit, random_params, random_state

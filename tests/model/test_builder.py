@@ -6,8 +6,8 @@ import pytest
 from qshard import codec
 from qshard.errors import InputError
 from qshard.model import builder
-from qshard.model.builder import CircuitBuilder, checked_circuit, validate
-from qshard.model.circuit import Circuit, Gate
+from qshard.model.builder import CircuitBuilder
+from qshard.model.circuit import Circuit, Gate, checked_circuit, validate
 from qshard.model.expression import parameter
 from tests.support.random_problems import random_circuit
 

@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 
 from qshard.errors import InputError
-from qshard.model.builder import checked_circuit
-from qshard.model.circuit import Circuit, Gate
+from qshard.model.circuit import Circuit, Gate, checked_circuit
 from qshard.model.expression import parameter
 
 EDITS = {

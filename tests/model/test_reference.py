@@ -3,7 +3,8 @@ import pytest
 from numpy.testing import assert_allclose
 
 from qshard.model import reference
-from qshard.model.builder import CircuitBuilder, validate
+from qshard.model.builder import CircuitBuilder
+from qshard.model.circuit import validate
 from qshard.model.matrices import PAULI, tensor
 from qshard.model.pauli import PauliSum
 from tests.support.random_problems import (

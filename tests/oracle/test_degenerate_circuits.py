@@ -12,8 +12,7 @@ from msgspec.structs import replace
 
 from qshard.compiler.planner import make_plan
 from qshard.model import reference
-from qshard.model.builder import checked_circuit
-from qshard.model.circuit import Circuit, Gate
+from qshard.model.circuit import Circuit, Gate, checked_circuit
 from qshard.model.expression import parameter
 from qshard.model.problem import Problem
 from qshard.placement.placement import place

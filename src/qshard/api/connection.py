@@ -15,7 +15,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Notice
 from qshard.cluster.protocol.options import Auto, Options, Ranks, Transport
 from qshard.errors import InputError
-from qshard.model.builder import validate
+from qshard.model.circuit import validate
 from qshard.model.problem import Problem
 from qshard.paths import FilePath, local_path
 from qshard.state.layout import Shape

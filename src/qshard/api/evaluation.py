@@ -27,7 +27,7 @@ from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
 from qshard.displays import show_briefly
 from qshard.formats.determinants import DeterminantsLike
-from qshard.model.composition import as_overlap
+from qshard.model.circuit import as_overlap
 from qshard.model.numbers import flag, listed
 from qshard.model.problem import Problem
 from qshard.paths import FilePath

@@ -30,9 +30,8 @@ from qshard.errors import InputError
 from qshard.formats.params import parameter_values
 from qshard.formats.qasm.cirq_numbers import TwoNumberingsError, has_line_qubits
 from qshard.formats.text import read_bytes
-from qshard.model.builder import CircuitBuilder, checked_circuit
-from qshard.model.circuit import Circuit
-from qshard.model.composition import in_order_of
+from qshard.model.builder import CircuitBuilder
+from qshard.model.circuit import Circuit, checked_circuit, in_order_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.spin_order import agreed_order, in_spin_order, order_of_params

@@ -17,8 +17,7 @@ from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.storage import sector_of
 from qshard.compiler.switching import either
-from qshard.model.circuit import Circuit, Gate
-from qshard.model.composition import as_overlap
+from qshard.model.circuit import Circuit, Gate, as_overlap
 from qshard.model.expression import parameter
 from qshard.model.problem import Problem
 from qshard.state.layout import MIN_SHARD_QUBITS, mask_of, members_of

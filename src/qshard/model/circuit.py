@@ -1,37 +1,23 @@
 """A circuit as the user wrote it: a flat list of gates from the gate table."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from copy import copy
+from operator import is_
 
+import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import astuple, replace
 
-from qshard.arrays import Complexes
 from qshard.displays import show_briefly
-from qshard.model.expression import Angle
-from qshard.model.readout import Readout, checked_readout
-from qshard.model.spin_order import SpinOrder, agreed_order, checked_order
-
-
-class Gate(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
-    """One gate of the table, with its qubits, angles and modifiers."""
-
-    name: str
-    qubits: tuple[int, ...]
-    angles: tuple[Angle, ...] = ()
-    controls: tuple[tuple[int, int], ...] = ()
-    """Extra controls, each a qubit and the value that it must have."""
-    inverse: bool = False
-    paulis: str = ""
-    """For "pauli_rotation": one letter for each qubit."""
-    matrix: Complexes | None = None
-    """For "unitary": `qubits[k]` is bit k of a row or column number."""
-
-    @property
-    def is_constant(self) -> bool:
-        """Say whether none of its angles depends on a parameter."""
-        return all(isinstance(angle, float) for angle in self.angles)
-
+from qshard.errors import InputError
+from qshard.model.expression import Angle, parameter, substitute
+from qshard.model.gate import Gate as Gate
+from qshard.model.gate_checks import check_gate, check_names, checked_gates
+from qshard.model.gates import GATES, modified, primitives
+from qshard.model.numbers import named_or_ordered, real_number, whole_number, whole_numbers
+from qshard.model.pauli import MAX_QUBITS, check_width
+from qshard.model.readout import Readout, checked_readout, moved_readout, readout_after
+from qshard.model.spin_order import SpinOrder, agreed_order, checked_order, order_of_params
 
 LineFinder = Callable[[int, Gate], str | None]
 """Names the file and line of the gate at a position, or None if the file has another there."""
@@ -55,21 +41,62 @@ class Circuit(Struct, dict=True):
         It is as wide as need be. Parameters of one name are one parameter, and new ones come last.
         A `prefix` goes before the names of `other`, and so keeps them apart.
         """
-        from qshard.model.composition import composed
-
-        return composed(self, other, qubits, prefix)
+        first, second = checked_circuit(self), checked_circuit(other)
+        if not isinstance(prefix, str):
+            raise InputError(f"the prefix must be text, not {prefix!r:.60}")
+        if isinstance(qubits, set | frozenset | Mapping):
+            raise InputError(
+                f"the qubits must be a list, since their order matters, not {qubits!r:.60}"
+            )
+        given = range(second.qubits) if qubits is None else qubits
+        places = list(whole_numbers(given, "the qubits"))
+        if not len(places) == len(set(places)) == second.qubits or min(places) < 0:
+            raise InputError(f"the circuit needs {second.qubits} different qubits, not {places}")
+        own = [f"{prefix}{name}" for name in second.parameters]
+        numbers = {name: k for k, name in enumerate(dict.fromkeys([*first.parameters, *own]))}
+        gates = substituted(second.gates, tuple(parameter(numbers[name]) for name in own))
+        width = max(first.qubits, max(places) + 1)
+        result = Circuit(width, list(numbers), [*first.gates, *_moved(gates, places)])
+        validate(result)
+        orders = {  # A circuit on only some of the qubits says nothing of their whole order.
+            "the first circuit": first.spin_order if first.qubits == width else None,
+            "the second": second.spin_order if places == [*range(width)] else None,
+        }
+        touched = (qubit for gate in result.gates[len(first.gates) :] for qubit in gate.qubits)
+        later = moved_readout(second.readout, places)
+        result = result.with_readout(readout_after(first.readout, first.qubits, touched, later))
+        return result.with_junction(len(first.gates)).with_spin_order(agreed_order(orders))
 
     def inverse(self) -> "Circuit":
         """The circuit that undoes this one at the same parameters, global phase included."""
-        from qshard.model.composition import inverted
-
-        return inverted(self)
+        circuit = checked_circuit(self)
+        gates = [modified(gate, (), True) for gate in reversed(circuit.gates)]
+        return replace(circuit, gates=gates).with_spin_order(circuit.spin_order)
 
     def bind(self, values: Mapping[str, float] | Iterable[float]) -> "Circuit":
         """A new circuit with numbers for all parameters in order, or for some by name."""
-        from qshard.model.composition import bound
-
-        return bound(self, values)
+        circuit = in_order_of(checked_circuit(self), values)
+        names = circuit.parameters
+        given = named_or_ordered(values, names)
+        if not isinstance(given, Mapping):
+            if len(numbers := list(given) if np.iterable(given) else [given]) != len(names):
+                raise InputError(
+                    f"got {len(numbers)} values, but the circuit has {len(names)} inputs"
+                )
+            given = dict(zip(names, numbers, strict=True))
+        if unknown := given.keys() - set(names):
+            raise InputError(f"the circuit has no parameter {min(map(str, unknown))!r}")
+        free = [name for name in names if name not in given]
+        angles: dict[str, Angle] = {name: parameter(k) for k, name in enumerate(free)}
+        angles |= {
+            name: real_number(value, f"the value of {name}") for name, value in given.items()
+        }
+        result = Circuit(
+            circuit.qubits, free, substituted(circuit.gates, tuple(map(angles.__getitem__, names)))
+        )
+        validate(result)
+        result = result.with_readout(circuit.readout)
+        return result.with_junction(circuit.junction).with_spin_order(circuit.spin_order)
 
     @property
     def find_line(self) -> LineFinder | None:
@@ -131,3 +158,63 @@ class Circuit(Struct, dict=True):
         return self.with_spin_order(self.spin_order)
 
     _repr_pretty_ = show_briefly
+
+
+def checked_circuit(circuit: Circuit) -> Circuit:
+    """A valid circuit with plain numbers, from one whose fields were set by hand.
+
+    The circuit remembers its checked gates, so that the calls of a training loop cost little.
+    """
+    if not isinstance(circuit, Circuit):
+        raise InputError(f"expected a Circuit, not a {type(circuit).__name__}")
+    qubits = whole_number(circuit.qubits, "the number of qubits")
+    result = Circuit(qubits, list(circuit.parameters), []).with_lines(circuit.find_line)
+    validate(result.with_junction(circuit.junction))
+    gates, key = list(circuit.gates), (qubits, tuple(result.parameters))
+    old_key, old_gates, checked = vars(circuit).get("_checked", (None, [], []))
+    if old_key != key or len(old_gates) != len(gates) or not all(map(is_, old_gates, gates)):
+        checked, is_immutable = checked_gates(gates, qubits, result.parameters)
+        if is_immutable:
+            vars(circuit)["_checked"] = key, gates, checked
+    result.gates.extend(checked)
+    return result.with_spin_order(circuit.spin_order).with_readout(circuit.readout)
+
+
+def validate(circuit: Circuit) -> None:
+    """Raise `InputError`, naming the gate, unless the circuit can be run."""
+    check_width(circuit.qubits)
+    if circuit.qubits < 1:
+        raise InputError(f"a circuit has 1 to {MAX_QUBITS} qubits, not {circuit.qubits}")
+    check_names(circuit.parameters)
+    for place, gate in enumerate(circuit.gates):
+        try:
+            check_gate(gate, circuit.qubits, len(circuit.parameters))
+        except InputError as error:
+            raise InputError(f"gate {place}: {error}") from None
+
+
+def as_overlap(circuit: Circuit) -> tuple[Circuit, Circuit] | None:
+    """Split a composed circuit into a bra and a ket whose overlap is its first amplitude."""
+    if not (position := circuit.junction):
+        return None
+    second = replace(circuit, gates=circuit.gates[position:])
+    return second.inverse(), replace(circuit, gates=circuit.gates[:position])
+
+
+def in_order_of(circuit: Circuit, values: object) -> Circuit:
+    """Give a circuit the spin order that its parameters carry, and refuse if it has another."""
+    orders = {"the circuit": circuit.spin_order, "the parameters": order_of_params(values)}
+    return circuit.with_spin_order(agreed_order(orders))
+
+
+def substituted(gates: list[Gate], arguments: tuple[Angle, ...]) -> list[Gate]:
+    return [replace(g, angles=tuple(substitute(x, arguments) for x in g.angles)) for g in gates]
+
+
+def _moved(gates: list[Gate], places: list[int]) -> Iterator[Gate]:
+    """Move gates to other qubits. Unless that is a shift, Jordan-Wigner strings are written out."""
+    is_shift = places == [*range(places[0], places[0] + len(places))]
+    for gate in gates:
+        for part in primitives(gate) if GATES[gate.name].fermionic and not is_shift else [gate]:
+            controls = tuple((places[qubit], value) for qubit, value in part.controls)
+            yield replace(part, qubits=tuple(places[k] for k in part.qubits), controls=controls)

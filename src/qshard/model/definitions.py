@@ -7,8 +7,8 @@ from itertools import combinations
 import numpy as np
 
 from qshard.arrays import Complexes
-from qshard.model.circuit import Gate
 from qshard.model.expression import Angle
+from qshard.model.gate import Gate
 
 
 def cx(control: int, target: int) -> Gate:

@@ -9,8 +9,8 @@ from msgspec import Struct
 
 from qshard.arrays import Complexes
 from qshard.model import definitions, matrices
-from qshard.model.circuit import Gate
 from qshard.model.definitions import euler, excitation, phase, rotation
+from qshard.model.gate import Gate
 from qshard.model.matrices import SQRT_X, SWAP, H, X, Y, Z
 from qshard.model.two_level import two_level_factors
 

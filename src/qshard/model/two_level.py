@@ -12,8 +12,8 @@ from itertools import pairwise
 import numpy as np
 
 from qshard.arrays import Complexes
-from qshard.model.circuit import Gate
 from qshard.model.definitions import cx
+from qshard.model.gate import Gate
 from qshard.numerics.components import connected_classes
 
 

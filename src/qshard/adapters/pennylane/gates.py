@@ -13,8 +13,7 @@ from pennylane.allocation import Allocate, Deallocate
 
 from qshard.adapters.synthesis import state_gates, unitary_gates
 from qshard.errors import InputError
-from qshard.model.circuit import Circuit, Gate
-from qshard.model.composition import substituted
+from qshard.model.circuit import Circuit, Gate, substituted
 from qshard.model.expression import Angle, parameter
 from qshard.model.gates import modified
 

@@ -22,8 +22,7 @@ from qshard.adapters.qiskit.controls import is_base_under_controls
 from qshard.adapters.qiskit.evolution import exact_evolution, terms_commute
 from qshard.adapters.synthesis import evolution_gates, state_gates, unitary_gates
 from qshard.errors import InputError
-from qshard.model.builder import validate
-from qshard.model.circuit import Circuit, Gate
+from qshard.model.circuit import Circuit, Gate, validate
 from qshard.model.gates import GATES, modified
 from qshard.model.readout import Readout, joined_registers
 

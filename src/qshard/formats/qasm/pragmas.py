@@ -6,8 +6,8 @@ from qshard.errors import InputError
 from qshard.formats.qasm.inlining import GateCall
 from qshard.formats.qasm.registers import Registers, members
 from qshard.formats.qasm.tokens import Tokens
-from qshard.model.builder import check_gate
 from qshard.model.circuit import Gate
+from qshard.model.gate_checks import check_gate
 from qshard.model.pauli import MAX_QUBITS
 
 

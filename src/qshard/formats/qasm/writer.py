@@ -6,8 +6,7 @@ from collections.abc import Iterator
 from qshard.formats.qasm.calls import MODIFIERS
 from qshard.formats.qasm.expressions import CONSTANTS, FUNCTION_NAMES
 from qshard.formats.spin_order import order_comment
-from qshard.model.builder import checked_circuit
-from qshard.model.circuit import Circuit, Gate
+from qshard.model.circuit import Circuit, Gate, checked_circuit
 from qshard.model.expression import Angle, Expression
 from qshard.model.gates import GATES, primitives
 from qshard.model.readout import changes_samples
