@@ -160,7 +160,7 @@ class FciSolver(DensitySolver):
         ecore: float = 0,
         **keywords: Any,
     ) -> tuple[Any, Any]:
-        """For CASSCF's inner iterations: a few steps on the circuit as it is, or a rough search."""
+        """Serve CASSCF's inner iterations: a few steps on the last circuit, or a rough search."""
         earlier = state_of(ci0[0] if isinstance(ci0, list | tuple) else ci0) or self._last
         wishes = Wishes.of(self, keywords)
         if self._last_exact and self._last_exact.orbitals == norb:

@@ -81,7 +81,7 @@ class TrainedState:
 
     @property
     def energy(self) -> float:
-        """Without the penalty."""
+        """The energy without the penalty."""
         assert self.analysis.energy is not None
         return self.analysis.energy
 
@@ -160,7 +160,10 @@ class StateSearch:
     def analysed(
         self, molecule: Molecule, found: Ansatz, penalty: PauliSum, unit: PauliSum | None = None
     ) -> TrainedState:
-        """With the mean of a `unit` penalty, the variance is measured too."""
+        """Analyse a trained ansatz.
+
+        With the mean of a `unit` penalty, the variance is measured too.
+        """
         order, own = self.spin_order, [unit, *self.observables] if unit else []
         operators = [jordan_wigner(molecule, order), *own]
         if sector := self._small_sector(found.circuit, operators):
@@ -348,7 +351,10 @@ def _is_contaminated(state: TrainedState) -> bool:
 
 
 def _has_symmetry_of(level: Level, state: TrainedState) -> bool:
-    """And whether its gates keep that, which they may not once the orbitals have changed."""
+    """Whether the state has the level's symmetry, and its gates keep it.
+
+    They may not once the orbitals have changed.
+    """
     new, old = level.molecule, state.molecule
     if (new.orbitals, new.electrons) != (old.orbitals, old.electrons):
         return False

@@ -1,4 +1,4 @@
-"""From a description of a molecule to its integrals, a circuit, and a trained state."""
+"""Turns a description of a molecule into its integrals, a circuit, and a trained state."""
 
 from collections.abc import Iterable, Iterator
 from contextlib import closing
@@ -472,7 +472,10 @@ def chosen_ansatz(
 def _with_stored_start(
     system: Molecule | SpinLattice, start: Determinants, stored: ChemistryNotes
 ) -> Molecule | SpinLattice:
-    """It chooses the symmetry, as when it was given. For another molecule the run is refused."""
+    """Let the stored start choose the symmetry, as it did when it was given.
+
+    For another molecule the run is refused.
+    """
     if isinstance(system, SpinLattice) or system.spinors:
         return system
     if (system.orbitals, system.electrons) != (stored.orbitals, stored.electrons):

@@ -148,7 +148,7 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
         return f"{name} energy: {self.yardstick[1]!r}"
 
     def with_remarks(self, history: Iterable[Event]) -> Self:
-        """With the yardsticks that were computed after the run began."""
+        """Add the yardsticks that were computed after the run began."""
         notices = (
             each for each in history if isinstance(each, Notice) and each.kind == "yardstick"
         )

@@ -1,4 +1,4 @@
-"""From a state and the operators that act on it to the problem and the settings of their run."""
+"""Turns a state and the operators that act on it into the problem and settings of their run."""
 
 import math
 from collections.abc import Sequence

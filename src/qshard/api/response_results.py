@@ -40,7 +40,7 @@ class Poles(Struct, frozen=True, eq=False):
 
     @property
     def oscillator_strengths(self) -> Floats:
-        """Those of the poles, if this is an `absorption` or one of its parts."""
+        """The poles' oscillator strengths, if this is an `absorption` or one of its parts."""
         return 2 / 3 * self.poles * self.weights
 
 

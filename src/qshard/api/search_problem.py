@@ -1,4 +1,4 @@
-"""From a molecule, a lattice or an operator to the problem of finding its lowest eigenstates."""
+"""Turns a molecule, lattice or operator into the problem of finding its lowest eigenstates."""
 
 import math
 from collections.abc import Callable

@@ -151,7 +151,7 @@ def _charge_of(source: Any) -> int | None:
 
 
 def load_system(source: Any, **options: Any) -> Molecule | SpinLattice:
-    """As `load_molecule`, but a lattice of spins passes too, and the user never sees the result."""
+    """Load a molecule as `load_molecule` does, or a lattice of spins, for qshard's own use."""
     if isinstance(source, str) and is_lattice(source) and not names_file(source):
         source = parse_lattice(source)
     if not isinstance(source, SpinLattice):

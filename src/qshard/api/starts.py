@@ -38,7 +38,7 @@ def start_for(
     *,
     is_trial: bool = False,
 ) -> Circuit:
-    """As `start_from`, but qubits beyond those of a molecule are no orbitals.
+    """Add a start as `start_from` does, but take qubits beyond a molecule's for no orbitals.
 
     Unless the order `is_trial`, it is checked against the circuit.
     """

@@ -87,7 +87,7 @@ class PointCall(NamedTuple):
         return next(self.names())
 
     def names(self) -> Iterator[str]:
-        """Those that its run may have."""
+        """List the names that this point's run may have."""
         ends = [f".{each}" for each in self.start.names()] if self.start else [""]
         return (name + end for name in self.point.names() for end in ends)
 
@@ -144,7 +144,10 @@ class Sweeping:
                 self._client.release(run)
 
     def _exists(self, run: str) -> bool:
-        """So does one that cannot be read. Its own point will fail, and say why."""
+        """Whether the run exists, even if it cannot be read.
+
+        Its own point will fail, and say why.
+        """
         try:
             return self._client.look_up(run)[1] is not None
         except UnreachableError:

@@ -84,7 +84,7 @@ def inherited_order(
     circuit: Circuit,
     circuit_in: Callable[[SpinOrder], Circuit],
 ) -> SpinOrder | None:
-    """That of `warm`, if the new circuit starts by filling the same qubits, or has its gates.
+    """Take the spin order of `warm`, if the new circuit fills the same qubits or has its gates.
 
     `circuit_in` gives it with its start. A start of determinants fills the same qubits whatever the
     gates' order is, and so may a reference, so other gates must not keep the other order's spins.
@@ -183,7 +183,7 @@ def continued_circuit(
     start: Determinants | None,
     as_trained: Callable[[Problem, Floats], tuple[Problem, Floats]],
 ) -> tuple[Problem, Floats]:
-    """For ADAPT-VQE: `problem` with the trained circuit of `warm`, if that is lower than its own.
+    """Give an ADAPT-VQE `problem` the trained circuit of `warm`, if that is lower than its own.
 
     A `start` takes the place of the run's. `as_trained` adds the starts of several states.
     """
@@ -249,7 +249,7 @@ def _is_among(start: Floats, others: list[Floats]) -> bool:
 
 
 def _transferred_starts(earlier: Problem, params: Floats, problem: Problem) -> list[Floats]:
-    """For two molecules and one kind of ansatz: with the orbitals as they are, and matched."""
+    """Carry an ansatz's parameters to another molecule, with orbitals as they are and matched."""
     both = [(each, ChemistryNotes.of(each)) for each in (earlier, problem)]
     if any(each.circuit.qubits != 2 * notes.orbitals for each, notes in both):
         return []

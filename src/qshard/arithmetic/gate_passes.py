@@ -166,7 +166,7 @@ class StreamPass(Pass, frozen=True, kw_only=True, tag="StreamPass"):
 
 
 class DropPass(Pass, frozen=True, kw_only=True, tag="DropPass"):
-    """In an adjoint sweep on either storage: zeroes psi and lam where a condition in `kept` fails.
+    """Zeroes psi and lam where a condition in `kept` fails, in an adjoint sweep on either storage.
 
     The gates that are still to be undone never leave `kept`. Outside it psi is rounding residue,
     and lam cannot affect a derivative. The checks for damage count the squares of both.

@@ -78,7 +78,10 @@ class _Tally:
     """Adds up the worst errors of some roundings of one vector, for a step of 1."""
 
     def __init__(self, roundings: Iterable[Rounding], vector: int, enters_slopes: bool) -> None:
-        """If it `enters_slopes`, a direct pass also takes a derivative with what it has rounded."""
+        """Collect the errors of one vector's roundings.
+
+        If it `enters_slopes`, a direct pass also takes a derivative with what it has rounded.
+        """
         own = [rounding for rounding in roundings if vector in rounding.vectors]
         self._errors = np.sqrt(np.array([rounding.doubles for rounding in own], float)) / 2
         self._angles = np.array([rounding.angle for rounding in own], np.int64)

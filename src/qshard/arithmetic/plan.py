@@ -233,7 +233,7 @@ class Plan(Struct, frozen=True):
 
     @property
     def other_circuits(self) -> tuple["Plan", ...]:
-        """Those of a loss's targets, or an evolution's step."""
+        """The plans of a loss's targets, or of an evolution's step."""
         if self.evolution and self.evolution.step:
             return (self.evolution.step,)
         return self.loss.circuits if self.loss else ()
@@ -282,7 +282,7 @@ class Plan(Struct, frozen=True):
 
     @property
     def branch_points(self) -> tuple[str | None, ...]:
-        """For each of the `chains`, the phase that it follows."""
+        """The phase that each of the `chains` follows."""
         return None, "forward", "forward" if self.shape.is_even else "hamiltonian"
 
     @property

@@ -29,7 +29,7 @@ class ProductStart(Struct, frozen=True):
 
     @property
     def flips(self) -> set[int]:
-        """Its states differ from the basis state by sums of these masks of qubits."""
+        """The masks of qubits by whose sums its states differ from the basis state."""
         passes = (own for factor in self.factors for own in factor.passes)
         qubits = self.factors[0].axes | self.factors[1].axes
         return {rotation.x & qubits for own in passes for rotation in own.rotations} - {0}

@@ -38,7 +38,10 @@ def fixed_by(conditions: Iterable[Condition]) -> tuple[int, int, list[int]]:
 
 
 def reached_share(shape: Shape, conditions: Iterable[Condition]) -> float:
-    """Of the stored doubles. A parity of several axes is taken to halve it."""
+    """Estimate the share of the stored doubles that meet the conditions.
+
+    A parity of several axes is taken to halve it.
+    """
     fixed, ones, others = fixed_by(conditions)
     if not (sector := shape.sector):
         return 1 / (1 << (fixed.bit_count() + len(others)))
@@ -62,12 +65,12 @@ def most_reached(shape: Shape, conditions: Iterable[Condition]) -> int:
 
 
 def stored_parities(shape: Shape) -> list[int]:
-    """Those that are the same for all stored amplitudes."""
+    """List the parities that are the same for all stored amplitudes."""
     return [*count_parities(sector), *label_parities(sector)] if (sector := shape.sector) else []
 
 
 def count_parities(sector: Sector) -> list[int]:
-    """Those that its counts fix."""
+    """List the parities that the sector's counts fix."""
     rows, columns = sector.row_axes, sector.column_axes
     choices = (rows, 1, 0), (columns, 0, 1), (rows | columns, 1, 1)
     return [
@@ -81,7 +84,7 @@ def label_parities(sector: Sector) -> list[int]:
 
 
 def _rest(sector: Sector, fixed: int, ones: int) -> Sector:
-    """That of the other qubits, if the `fixed` ones have these `ones`."""
+    """Make the sector of the other qubits, if the `fixed` ones have these `ones`."""
     rows, columns = sector.row_axes, sector.column_axes
     up, down = (ones & rows).bit_count(), (ones & columns).bit_count()
     counts = tuple((k - up, m - down) for k, m in sector.counts)

@@ -52,7 +52,7 @@ class SameSpinPass(Pass, frozen=True, kw_only=True, tag="SameSpinPass"):
 
     @property
     def blocks(self) -> tuple[()]:
-        """Its rotated bases, of which it has none."""
+        """The rotated bases, of which this pass has none."""
         return ()
 
     def with_own_terms(self, integrals: SpinIntegrals, _: object) -> Self:
@@ -70,7 +70,7 @@ class SameSpinPass(Pass, frozen=True, kw_only=True, tag="SameSpinPass"):
 
 
 class LateTermsPass(Pass, frozen=True, kw_only=True, tag="LateTermsPass"):
-    """In an adjoint sweep, adds to lam the terms of the Hamiltonian's last pass, which is skipped.
+    """Adds to lam, in an adjoint sweep, the terms of the Hamiltonian's last pass, which is skipped.
 
     They commute with all gates that were undone before, and so add nothing to those derivatives.
     """
@@ -95,7 +95,7 @@ class LocalSpinPass(Pass, frozen=True, kw_only=True, tag="LocalSpinPass"):
 
     @property
     def joined(self) -> NDArray[np.bool_]:
-        """For each class of targets and each class of sources."""
+        """Whether any weight joins a class of targets to a class of sources."""
         targets, sources = np.nonzero(self.weights.any(axis=0))
         joined = np.zeros((self.classes.max() + 1,) * 2, bool)
         joined[self.classes[targets], self.classes[sources]] = True
@@ -103,7 +103,7 @@ class LocalSpinPass(Pass, frozen=True, kw_only=True, tag="LocalSpinPass"):
 
     @property
     def sources(self) -> Ints:
-        """For each class, the pairs that it is multiplied with."""
+        """The number of pairs that each class is multiplied with."""
         return self.joined @ np.bincount(self.classes)
 
 
@@ -124,7 +124,7 @@ class PairPass(Pass, frozen=True, kw_only=True, tag="PairPass"):
 
     @property
     def classes(self) -> Ints:
-        """Of each pair. Weights lie only within a class, as a symmetry makes them."""
+        """The class of each pair. Weights lie only within a class, as a symmetry makes them."""
         return connected_classes(self.weights.any(axis=0) | np.eye(len(self.pairs), dtype=bool))[0]
 
     @property

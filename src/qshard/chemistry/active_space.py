@@ -39,7 +39,7 @@ class OrbitalList(Struct, frozen=True):
 
     @classmethod
     def of(cls, numbers: Iterable[int]) -> "OrbitalList":
-        """From any sequence of whole numbers."""
+        """Make the list from any sequence of whole numbers."""
         return cls(whole_numbers(numbers, "the active orbitals"))
 
 

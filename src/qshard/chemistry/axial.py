@@ -46,7 +46,7 @@ class AxialMomentum(Struct, frozen=True):
         ).squared()
 
     def penalty(self, orbitals: int, spin_order: SpinOrder) -> PauliSum:
-        """Among the states of one Abelian irrep, 0 on the wanted ones and otherwise at least 1.
+        """Make an operator that is 0 on an Abelian irrep's wanted states, and else at least 1.
 
         There Lz is even or odd throughout, so only a |Lz| above 1 needs a four-electron operator.
         """
@@ -183,7 +183,7 @@ def _asymmetry(molecule: Molecule, generator: Floats) -> float:
 
 
 def _nearest_momentum(molecule: Molecule) -> tuple[AxialMomentum | None, bool]:
-    """Also whether H keeps it."""
+    """Find the wanted momentum about the axis, and whether H keeps it."""
     if (wanted := wanted_momentum(molecule)) is None:
         return None, False
     assert molecule.point_group
@@ -204,10 +204,10 @@ def _rotation_in_space(molecule: Molecule) -> tuple[Floats, Floats, float] | Non
 
 
 def _generator(molecule: Molecule, irreps: np.ndarray) -> tuple[Floats, bool]:
-    """Of the rotation about the axis, at [cosine orbital, sine orbital], and whether H keeps it.
+    """Find the generator of rotations about the axis, and whether H keeps it.
 
-    The irreps say which orbitals it may mix. Their partners and signs are those with which the
-    rotation changes the integrals least.
+    It is indexed by [cosine orbital, sine orbital]. The irreps say which orbitals it may mix. Their
+    partners and signs are those with which the rotation changes the integrals least.
     """
     count, blocks, is_paired = molecule.orbitals, [], True
     for cosine in {each ^ is_sine(each) for each in irreps.tolist() if momentum_of(each)}:
@@ -246,7 +246,7 @@ def _least_change(molecule: Molecule, places: list[tuple[int, int]], changes: Fl
 
 
 def _change(molecule: Molecule, half: Floats) -> Floats:
-    """Of all integrals, to first order in the rotation `half` - `half`.T."""
+    """Compute all integrals' change, to first order in the rotation `half` - `half`.T."""
     one, two = ((half - half.T) @ molecule.one_body[0].real, molecule.two_body[0].real)
     two = np.tensordot(half - half.T, two, 1)
     two = two + two.swapaxes(0, 1)

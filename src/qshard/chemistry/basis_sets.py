@@ -102,7 +102,7 @@ def _potential(pyscf: Any, basis: object, element: str) -> Any:
 
 
 def _element(pyscf: Any, symbol: str) -> str:
-    """Without its label, and "X" for a ghost atom."""
+    """Strip a symbol of its label, and give "X" for a ghost atom."""
     try:
         charge = int(symbol) if symbol.isdigit() else pyscf.gto.charge(symbol)
         return str(pyscf.data.elements.ELEMENTS[charge])
@@ -111,7 +111,7 @@ def _element(pyscf: Any, symbol: str) -> str:
 
 
 def minimal_basis(system: Any) -> dict[str, Any]:
-    """For each atom of a PySCF molecule, the free atom's shells outside its core potential.
+    """Give each atom of a PySCF molecule the free atom's shells outside its core potential.
 
     PySCF numbers shells from the end of that core, so any other set would be mislabelled. Its
     MINAO is all-electron up to krypton and valence-only beyond, and lacks some elements.

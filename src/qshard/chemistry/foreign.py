@@ -32,7 +32,7 @@ def is_foreign_molecule(source: object) -> bool:
 
 
 def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Molecule:
-    """From a `MolecularData`, or from a Hamiltonian, which does not know its `electrons`."""
+    """Convert a `MolecularData`, or a Hamiltonian, which does not know its `electrons`."""
     kind = _kind(source)
     if electrons is not None and kind != "ffsim.MolecularHamiltonianSpinless":
         electrons = electron_counts(electrons)

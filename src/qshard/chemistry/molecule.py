@@ -101,7 +101,7 @@ class Molecule(Struct, frozen=True, eq=False):
         real_orbitals: bool | None = None,
         on_sites: bool = False,
     ) -> "Molecule":
-        """From h[p, q], (pq|rs) in chemists' order, and the numbers of alpha and beta electrons.
+        """Make a molecule from h[p, q], (pq|rs) in chemists' order, and (alpha, beta) electrons.
 
         `two_body` may be packed as PySCF does it, fourfold or eightfold. Unrestricted integrals
         have a leading axis: alpha and beta, and alpha-alpha, alpha-beta and beta-beta.
@@ -209,7 +209,7 @@ class Molecule(Struct, frozen=True, eq=False):
         return structs.replace(molecule, electrons=electrons, occupied=occupied, target=target)
 
     def with_reference(self, alpha: Iterable[int], beta: Iterable[int]) -> "Molecule":
-        """As `with_occupation`, but the state that is wanted stays the same."""
+        """Change the reference as `with_occupation` does, but keep the state that is wanted."""
         return structs.replace(self.with_occupation(alpha, beta), target=self.target)
 
     def with_target(
@@ -374,7 +374,7 @@ def qubit_map(orbitals: int, spin_order: SpinOrder) -> Ints:
 def integrals_by_spin(
     constant: float, one: Numbers, two: Numbers, real_orbitals: bool
 ) -> tuple[float, Numbers, Numbers]:
-    """As a `Molecule` holds them, from arrays with or without a spin axis."""
+    """Arrange integrals with or without a spin axis as a `Molecule` holds them."""
     pair = one.shape[-2:]
     by_spin = np.broadcast_to(one, (2, *pair)), np.broadcast_to(two, (3, *pair, *pair))
     return hermitian_integrals(constant, *by_spin, real_orbitals)
@@ -402,7 +402,7 @@ def hermitian_integrals(
 
 
 def _unpacked(two: Numbers, count: int, leading: int) -> Numbers:
-    """From a matrix over all pairs or over pairs p >= q, or from the latter's lower triangle."""
+    """Unpack a matrix over all pairs or over pairs p >= q, or the latter's lower triangle."""
     pairs, shape = count * (count + 1) // 2, two.shape[leading:]
     if shape == (count * count,) * 2:
         return two.reshape(two.shape[:leading] + (count,) * 4)

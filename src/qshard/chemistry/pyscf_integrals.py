@@ -31,7 +31,10 @@ _LARGEST_ENERGY_ERROR = 1e-6
 
 
 def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) -> Molecule:
-    """For Hartree-Fock, the result is checked against the mean field's own energy."""
+    """Make the molecule of an active space.
+
+    A Hartree-Fock result is checked against its own energy.
+    """
     mean_field = with_one_set_of_integrals(mean_field)
     check_orthonormal(mean_field, np.concatenate([space.core, space.active], axis=2))
     constant, one_body, two_body = active_terms(pyscf, mean_field, space)
@@ -62,7 +65,7 @@ def active_terms(pyscf: Any, mean_field: Any, space: ActiveSpace) -> tuple[float
 
 
 def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
-    """From CASCI or CASSCF, restricted or not, in its own orbitals and active space."""
+    """Convert a CASCI or CASSCF, restricted or not, in its own orbitals and active space."""
     count, electrons = cas.ncas, electrons_of(cas.fcisolver, cas.nelecas)
     check_size(count, electrons)
     coefficients = real_array(cas.mo_coeff, "orbitals")
@@ -160,7 +163,7 @@ def integrals_spanning(pyscf: Any, mean_field: Any, orbitals: Numbers) -> tuple[
 
 
 def transformed(coulomb: Floats, first: Numbers, second: Numbers) -> Numbers:
-    """Over the orbitals of each electron, which are [spin component, function, orbital]."""
+    """Transform integrals to each electron's orbitals: [spin component, function, orbital]."""
     result: Numbers = coulomb
     for orbitals in first, second:
         halves = ((np.tensordot(result, each.conj(), (0, 0)), each) for each in orbitals)

@@ -53,13 +53,13 @@ class Perturber(NamedTuple):
         return real, imaginary
 
     def energy(self, norm: float, excitation: float) -> float:
-        """Its contribution, from the squared length of its function and that times its energy."""
+        """Find its contribution from its function's squared length, and that times its energy."""
         gap = -self.sign * self.orbital_energy
         return -norm / (gap + excitation / norm) if norm > _LEAST_NORM else 0.0
 
 
 class Nevpt2Integrals:
-    """Those of a CASSCF object, in core and virtual orbitals that are canonical for one state."""
+    """The integrals of a CASSCF object, in core and virtual orbitals canonical for one state."""
 
     def __init__(self, cas: Any, one: Floats) -> None:
         from pyscf.mrpt import nevpt2

@@ -156,7 +156,10 @@ def _electrons(mean_field: Any, filling: Floats) -> tuple[int, int]:
 def _coulomb(
     mean_field: Any, fourth: Ints, bands: _Bands, active: Ints, left: int, right: int
 ) -> Numbers:
-    """For one cell. Only those that conserve the crystal momentum are not zero."""
+    """Compute one cell's Coulomb integrals.
+
+    Only those that conserve the crystal momentum are not zero.
+    """
     points, spins = mean_field.kpts, (left, left, right, right)
     integrals = np.zeros((active.shape[1],) * 4, complex)
     for first_three in np.ndindex(fourth.shape):

@@ -172,7 +172,10 @@ def build_app(wanted: str = "") -> typer.Typer:
 
 
 def _fill_closed_streams() -> None:
-    """Otherwise messages go to standard output, and a socket or file takes the free descriptor."""
+    """Open the null device for any closed standard stream.
+
+    Otherwise messages go to standard output, and a socket or file takes the free descriptor.
+    """
     for name, mode in ("stdin", "r"), ("stdout", "w"), ("stderr", "w"):
         if getattr(sys, name) is None:
             setattr(sys, name, stream := Path(os.devnull).open(mode))  # noqa: SIM115
@@ -228,7 +231,7 @@ def _interrupt(*_: object) -> NoReturn:
 
 
 def _watched(interruption: Interrupted) -> Interrupted:
-    """It is raised again if it is dropped, as by a finalizer or by a library's native code."""
+    """Have the interruption raised again if it is dropped, as by a finalizer or by native code."""
     is_on_its_way = weakref.ref(interruption)
 
     def check(*_: object) -> None:

@@ -260,7 +260,7 @@ def _show(cluster: "ClusterStatus", as_json: bool, every_run: bool = False) -> N
 
 
 def _jobs_to_show(cluster: "ClusterStatus") -> list["JobStatus"]:
-    """Those that have ranks, the next in the queue, and the latest of the others."""
+    """Choose the jobs that have ranks, the next in the queue, and the latest of the others."""
     queue, resting = cluster.jobs[: len(cluster.queue)], cluster.jobs[len(cluster.queue) :]
     waiting = itertools.count(1)
     shown = [job for job in queue if job.machines or next(waiting) <= _MOST_IDLE_JOBS]

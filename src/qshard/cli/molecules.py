@@ -164,7 +164,7 @@ class AnsatzOptions:
     ] = None
 
     def fields(self, seed: int | None) -> dict[str, Any]:
-        """Of `AnsatzSettings`, with None for those that were not given."""
+        """List the fields of `AnsatzSettings`, with None for those that were not given."""
         return {
             "name": self.ansatz,
             "layers": self.layers,

@@ -99,7 +99,10 @@ RoundingOption: TypeAlias = Annotated[
 
 @dataclass
 class ResourceOptions:
-    """Here and below, None is an option that was not given. A run then keeps its stored value."""
+    """The options that say where a job runs.
+
+    Here and below, None is an option that was not given. A run then keeps its stored value.
+    """
 
     ranks: Annotated[
         str | None,
@@ -241,7 +244,7 @@ def _count_or_word(text: str | None, option: str, *words: str) -> int | str | No
 
 
 def integers(text: str | None, option: str) -> list[int] | None:
-    """From "3,0,5". Each may also be written as 0b101 or 0x5."""
+    """Parse whole numbers such as "3,0,5". Each may also be written as 0b101 or 0x5."""
     if text is None:
         return None
     try:

@@ -132,7 +132,7 @@ def _filled(templates: list[str], values: str) -> dict[str, str]:
 
 
 def _numbers_in(span: str) -> list[str]:
-    """In decimal, so that the third of 0.1:1:0.1 is 0.3, whatever the other bounds are."""
+    """Expand a span in decimal, so that the third of 0.1:1:0.1 is 0.3 whatever its other bounds."""
     try:
         first, last, step = map(Decimal, span.split(":"))
         count = int((last - first) / step) + 1

@@ -132,7 +132,7 @@ class StepDisplay:
 
 
 class SweepDisplay:
-    """On standard error, a line for each point that ends, and in a terminal a bar for them all."""
+    """Shows a line on standard error for each point that ends, and in a terminal a bar for all."""
 
     def __init__(self, points: int) -> None:
         self._points = points

@@ -196,7 +196,10 @@ def _found(
 
 
 def _fail_if_in_doubt(connection: "Connection") -> None:
-    """After giving what there is, as with a gap in the history. The cause was logged."""
+    """Raise if the answer came from a doubtful copy.
+
+    Call this after giving what there is, as with a gap in the history. The cause was logged.
+    """
     if connection.client.doubt:
         raise QshardError("this is from a copy of the ledger that may lack the latest steps")
 

@@ -29,7 +29,10 @@ class StateOptions:
     seed: Annotated[int | None, Option(help="For the samples. Random if not given.")] = None
 
     def keywords(self, usual_largest: bool) -> dict[str, Any]:
-        """With `usual_largest`, a user who asks for nothing gets the likeliest basis states."""
+        """Turn the options into the API's keywords.
+
+        With `usual_largest`, a user who asks for nothing gets the likeliest basis states.
+        """
         unasked = usual_largest and self == StateOptions()
         return asdict(self) | {
             "largest": _USUAL_LARGEST if unasked else self.largest or 0,

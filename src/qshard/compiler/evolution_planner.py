@@ -23,7 +23,10 @@ _FURTHER_VECTORS = 2
 
 
 class EvolutionPlanner(LossPlanner):
-    """Its storage is that of a loss with the variance, whose targets are the start and the step."""
+    """Plans an evolution.
+
+    Its storage is that of a loss with the variance, whose targets are the start and the step.
+    """
 
     def __init__(
         self,

@@ -99,7 +99,7 @@ def _best_plan(plan: Plan, problem: Problem, circuits: _Circuits, wishes: _Wishe
 def with_largest_tiles(
     plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
 ) -> Plan:
-    """For one shard that will never be divided."""
+    """Plan again with the largest tiles, for one shard that will never be divided."""
     gates = framed(plan_stages(circuit.operations, plan.shape), plan.shape, circuit.initial)
     gates = gates._replace(has_headroom=False)
     return _with_phases(plan, problem, gates, _Wishes(gradient, _fills(circuit)))

@@ -108,8 +108,10 @@ class Halving:
 
     @cached_property
     def sector(self) -> Sector:
-        """That of half storage. It takes the body's parities while they pay, and until the singles
-        break one of them."""
+        """The sector of half storage.
+
+        It takes the body's parities while they pay, and until the singles break one of them.
+        """
         sector, flips = self._counted, measured_flips(self._problem)
         for smaller in subgroups(sector, self._body, flips, MOST_PARITIES + 1):
             pays = padded_size(sector) >= LEAST_GAIN_OF_A_PARITY * padded_size(smaller)
@@ -139,7 +141,7 @@ class Halving:
 
     @cached_property
     def parity(self) -> Condition:
-        """That of the body's parities which most hops change. It needs the fewest bases."""
+        """The body's parity that most hops change. It needs the fewest bases."""
         sides = self._counted.row_axes, self._counted.column_axes
 
         def odd_hops(mask: int) -> int:

@@ -10,7 +10,7 @@ from qshard.placement.planned_rates import PLANNED_RATES
 
 @dataclass
 class PlacedPlan:
-    """It is placed only if a comparison needs that, and only once, since that takes seconds."""
+    """A plan that is placed only if a comparison needs that, and once, since it takes seconds."""
 
     plan: Plan
     ranks: int

@@ -14,7 +14,7 @@ R = TypeVar("R")
 
 
 def remembered(function: Callable[P, R]) -> Callable[P, R]:
-    """For a pure function whose arguments can be encoded. No caller may change its result."""
+    """Cache a pure function whose arguments can be encoded. No caller may change its result."""
 
     @wraps(function)
     def recalled(*args: P.args, **kwargs: P.kwargs) -> R:

@@ -37,7 +37,7 @@ class Perturbation(NamedTuple):
 
     @property
     def flips(self) -> list[int]:
-        """Those of its terms. A constant flips nothing, and so does a zero."""
+        """The masks of qubits that its terms flip. A constant flips nothing, and so does a zero."""
         found = {flip for part in self.parts for flip in part.x.tolist()}
         has_constant = any(part.constant for part in self.parts)
         return sorted(found | {0} if has_constant or not found else found)

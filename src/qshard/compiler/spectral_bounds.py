@@ -65,7 +65,7 @@ def _by_squares(operator: PauliSum, shape: Shape) -> tuple[float, float]:
     rest = found.cleanup + sum(float(abs(each).sum()) for each in (*parts, found.rest.coefficients))
 
     def range_of(matrices: Floats) -> Floats:
-        """For one matrix of each spin."""
+        """Find the least and greatest value of a one-electron operator with a matrix a spin."""
         levels = zip(np.linalg.eigvalsh(matrices), sector.counts[0], strict=True)
         (low, high), (other_low, other_high) = (
             (own[:n].sum(), own[::-1][:n].sum()) for own, n in levels

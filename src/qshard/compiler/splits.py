@@ -35,7 +35,7 @@ _FEW_OVERFLOW_SHARDS = 15 / 16
 
 
 def full_splits(fewest: Shape, ranks: int) -> list[Shape]:
-    """With the fewest global bits, and perhaps with enough to even out the ranks.
+    """List the split with the fewest global bits, and perhaps one that evens out the ranks.
 
     The placement can cut the former finer, and only its overflow shards then travel more.
     """
@@ -60,7 +60,10 @@ def promising_splits(
     sweeps: dict[Shape, float] = {}
 
     def estimate(shape: Shape) -> float:
-        """Before its search, a sweep is taken to send as much as the coarser ones of its kind."""
+        """Price a split.
+
+        Before its search, a sweep is taken to send as much as the coarser ones of its kind.
+        """
         coarser = (
             each for each in kinds[_cuts_columns(shape)] if each.global_bits < shape.global_bits
         )
@@ -68,7 +71,10 @@ def promising_splits(
         return prices[shape](sweeps.get(shape, least))
 
     def coarsest_near_best(kind: list[Shape]) -> Shape:
-        """It sends less, and the placement can still cut it finer."""
+        """Take the coarsest split near the best.
+
+        It sends less, and the placement can still cut it finer.
+        """
         limit = _CLOSE * min(map(estimate, kind))
         return next(each for each in kind if estimate(each) <= limit)
 

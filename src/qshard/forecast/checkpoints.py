@@ -1,4 +1,4 @@
-"""When saving a checkpoint inside a step pays, and what a step then takes among silent losses."""
+"""Forecasts when a checkpoint pays, and what a step then takes among silent losses."""
 
 import math
 

@@ -28,7 +28,7 @@ _LARGEST_SHARE = 0.4
 
 
 def early_shares(plan: Plan) -> Iterator[float]:
-    """Before each of a sector's first passes: what is sent, over what its parities would leave."""
+    """Yield what is sent before each of a sector's first passes, over what its parities leave."""
     if not plan.shape.sector or plan.product:
         return
     forward = plan.phases["forward"]
@@ -53,7 +53,7 @@ def _bounds(forward: Phase, states: Ints, shape: Shape, most_strings: int) -> li
 def _listed(
     forward: Phase, states: Ints, shape: Shape, axes: int, most_strings: int
 ) -> Iterator[float]:
-    """Before each pass: the share of the sector whose strings on these axes can be reached."""
+    """Yield before each pass the share of the sector whose strings on these axes can be reached."""
     assert shape.sector
     strings, others = np.unique(states & axes), ((1 << shape.axes) - 1) ^ axes
     applied: set[tuple[int, Parities]] = set()  # These gates would add nothing to the strings.

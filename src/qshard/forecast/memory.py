@@ -84,7 +84,7 @@ class Memory:
         self.by_rank[0] += 4 * stored + 8 * size**2 * (10 * space.occupied**2 + together * size)
 
     def fullest_machine(self, together: int) -> int:
-        """If the ranks fill the machines in order, so many `together` on each."""
+        """Count the fullest machine's bytes, if ranks fill them in order, so many `together`."""
         firsts = range(0, len(self.by_rank), together)
         own = max(sum(self.by_rank[first : first + together]) for first in firsts)
         return self._shared_bytes + own
@@ -101,7 +101,10 @@ class Memory:
 
 
 def scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> int:
-    """For the pass that needs most. All sweeps of a rank share that memory."""
+    """Find the scratch memory of the pass that needs most.
+
+    All sweeps of a rank share that memory.
+    """
     passes = _passes(plan, ownership, threads)
     return 8 * max((row_of(each).scratch_doubles(each, at) for each, at in passes), default=0)
 

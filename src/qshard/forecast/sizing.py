@@ -79,7 +79,10 @@ def _plan_for(planner: Planner, machines: Machines, threads: int | None, ranks: 
 
 
 def _far_too_large(planner: Planner, machines: Machines) -> str | None:
-    """It is known before the long part of planning. Close calls are left to the coordinator."""
+    """Say why a problem cannot fit, if that is known before the long part of planning.
+
+    Close calls are left to the coordinator.
+    """
     vector_bytes = 8 * planner.vectors
     if not machines.free_bytes or vector_bytes * planner.full_shape(1).stored_doubles <= _MARGIN:
         return None
@@ -140,7 +143,7 @@ def _with_pair_products(plans: list[Plan]) -> list[Plan]:
 def _seconds(
     plan: Plan, counts: Iterable[int], machines: Machines, threads: int | None
 ) -> list[dict[int, float]]:
-    """For each network, a step on each of these falling numbers of ranks, while they hold it."""
+    """Forecast for each network a step on these falling numbers of ranks, while they hold it."""
     found: list[dict[int, float]] = [{} for _ in _NETWORKS]
     for ranks in counts:
         hardware = machines.hardware(ranks, threads)

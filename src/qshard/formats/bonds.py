@@ -153,7 +153,10 @@ class _BondFile:
         return is_index(self._column(place))
 
     def _rows_below(self, line: int) -> list[TableRow]:
-        """After a line between the bonds, only those up to the next text count."""
+        """Take the rows below a line.
+
+        After a line between the bonds, only those up to the next text count.
+        """
         later = [text.line for text in self._texts if text.line > line > self._rows[0].line]
         rows = [row for row in self._rows if row.line >= line]
         end = next((each for each in later if rows and each > rows[0].line), math.inf)

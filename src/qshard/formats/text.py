@@ -83,7 +83,7 @@ def without_comments(text: str, source: FilePath) -> str:
 
 
 def respelled(text: str) -> str:
-    """With Fortran's exponents and typographic minus signs as Python writes them."""
+    """Write Fortran's exponents and typographic minus signs as Python does."""
     return _BARE_EXPONENT.sub(r"\1e", text.translate(_SPELLINGS))
 
 

@@ -100,7 +100,10 @@ class Circuit(Struct, dict=True):
 
     @property
     def find_line(self) -> LineFinder | None:
-        """If the circuit was read from text. It is no field, so it is neither stored nor copied."""
+        """A way to find each gate's line, if the circuit was read from text.
+
+        It is no field, so it is neither stored nor copied.
+        """
         finder: LineFinder | None = vars(self).get("_find_line")
         return finder
 
@@ -122,7 +125,10 @@ class Circuit(Struct, dict=True):
 
     @property
     def spin_order(self) -> SpinOrder | None:
-        """That of its qubits, if qshard made it for electrons. It is no field, and in no hash."""
+        """The spin order of its qubits, if qshard made it for electrons.
+
+        It is no field, and in no hash.
+        """
         order: SpinOrder | None = vars(self).get("_spin_order")
         return order
 

@@ -81,7 +81,7 @@ class PauliSum(Struct, frozen=True, eq=False):
 
     @classmethod
     def from_terms(cls, terms: Iterable[tuple[complex, str]]) -> "PauliSum":
-        """From pairs such as `(0.5, "X0 Y3")`. The empty string is the identity."""
+        """Make a sum from pairs such as `(0.5, "X0 Y3")`. The empty string is the identity."""
         coefficients, masks = [], []
         for term in terms:
             match term:

@@ -128,7 +128,7 @@ def _turns(sizes: list[float], parents: list[int]) -> list[float]:
 
 
 def _spanning_tree(states: Ints) -> tuple[Ints, list[int]]:
-    """By Prim's algorithm: an order of the states, and the place of each one's parent in it."""
+    """Order the states by Prim's algorithm, and find each one's parent's place in that order."""
     from qshard.kernels.determinants.trees import spanning_tree  # It needs Numba.
 
     order, parents = spanning_tree(np.array(states, np.int64))
@@ -164,7 +164,7 @@ def _phases_and_sizes(values: list[complex], parents: list[int]) -> tuple[list[f
 
 
 def _atan2(y: float, x: float) -> float:
-    """With the same bits on every machine, since a run is known by its circuit."""
+    """Compute atan2 with the same bits on every machine, since a run is known by its circuit."""
     from qshard.numerics.softmath import atan2
 
     return float(atan2(y, x))

@@ -26,7 +26,7 @@ def kept_parities(flips: Iterable[int] | Ints, qubits: int, known: Iterable[int]
 
 
 def labels_of(parities: Sequence[int], qubits: int) -> tuple[int, ...]:
-    """For each of so many qubits. Bit k stands for parity k."""
+    """Label each of so many qubits. Bit k stands for parity k."""
     return tuple(restrict(1 << qubit, parities) for qubit in range(qubits))
 
 
@@ -37,7 +37,10 @@ def parities_of(labels: Sequence[int]) -> list[int]:
 
 
 def kept_labels(flips: Iterable[int] | Ints, qubits: int) -> Ints:
-    """For each of so many qubits. A mask has the label zero if it is a sum of the flips."""
+    """Label each of so many qubits by the parities that the flips keep.
+
+    A mask has the label zero if it is a sum of the flips.
+    """
     parities = echelon_form(kept_parities(flips, (1 << qubits) - 1))
     return np.array(labels_of(parities, qubits), np.int64)
 
@@ -51,7 +54,7 @@ def label_of(masks: Ints, labels: Ints) -> Ints:
 
 
 def _independent(flips: Iterable[int] | Ints) -> list[int]:
-    """Those that are no sum of earlier ones. An operator has too many for `Basis`."""
+    """Pick the flips that are no sum of earlier ones. An operator has too many for `Basis`."""
     given = flips if isinstance(flips, np.ndarray) else np.fromiter(flips, np.int64)
     rest, found = given, []
     while rest.any():

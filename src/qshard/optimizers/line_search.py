@@ -54,7 +54,7 @@ class Search(NamedTuple):
 
     @property
     def promised_fall(self) -> float:
-        """By the origin's slope, over the length of the trial."""
+        """The fall that the origin's slope promises over the length of the trial."""
         return -self.origin.slope * self.length
 
     def accepts(self, trial: LinePoint, least_energy: float) -> bool:
@@ -88,7 +88,7 @@ class Search(NamedTuple):
         return Search.begin(origin.energy, origin.slope, self.length / _GROWTH)
 
     def halved(self) -> "Search | None":
-        """For a trial that has no energy or slope. None once it cannot come any nearer."""
+        """Halve a trial that has no energy or slope. None once it cannot come any nearer."""
         length = (self.short.length + self.length) / 2
         return self._replace(length=length) if 0 < length < self.length else None
 

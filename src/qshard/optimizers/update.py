@@ -161,7 +161,7 @@ def steepest_for(state: OptimizerState) -> float:
 def retreated(
     settings: OptimizerSettings, state: OptimizerState, total: Total
 ) -> OptimizerState | None:
-    """With a trial nearer to the iterate, in place of one that cannot be evaluated.
+    """Replace a trial that cannot be evaluated by one nearer to the iterate.
 
     None if `state.point` is no trial, but an iterate.
     """

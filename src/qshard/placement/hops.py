@@ -63,7 +63,10 @@ class HopChooser:
                 reached = conditions_at(reached, remap.layout_after(self._unmoved))
 
     def _find_cheapest(self, bits: tuple[int, ...], vectors: int) -> _Route:
-        """Only neighbouring bits are tried together."""
+        """Find the cheapest hops that swap these bits.
+
+        Only neighbouring bits are tried together.
+        """
         messages, nanoseconds = self._cost(bits, vectors)
         options = [_Route(nanoseconds, (bits,))]
         if messages * self._costs.message_nanoseconds > self._empty_hop(vectors):

@@ -80,7 +80,7 @@ class Placement(Struct, frozen=True):
 
     @property
     def resting_layout(self) -> Layout:
-        """That of a finished state, and of a search's vectors between its operators."""
+        """The layout of a finished state, and of a search's vectors between its operators."""
         return self.phases.get("basis", self.phases["forward"]).layout_after
 
 
@@ -260,7 +260,7 @@ def _suits_excursions(ownership: Ownership) -> bool:
 def cost(
     plan: Plan, placement: Placement, ranks_per_machine: int = 1, rates: Rates = NANOSECONDS
 ) -> float:
-    """In proportion to a step's time."""
+    """Price a placed plan, in proportion to a step's time."""
     return _estimate(plan, placement, ranks_per_machine, rates)[0]
 
 

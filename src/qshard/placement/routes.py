@@ -31,7 +31,10 @@ class Routes:
     """Volumes are by rank, in units of the largest rank's part of one vector."""
 
     def __init__(self, ownership: Ownership, ranks_per_machine: int = 1) -> None:
-        """With `ranks_per_machine`, only what leaves a machine is counted."""
+        """Tabulate the shards' owners.
+
+        With `ranks_per_machine`, only what leaves a machine is counted.
+        """
         shards, start = range(ownership.shards), ownership.format.start
         self._prefixes = np.array([ownership.format.prefix(shard) for shard in shards])
         self._doubles = np.diff([*map(start, shards), ownership.stored_doubles])
@@ -56,7 +59,10 @@ class Routes:
         return table[np.arange(self._ranks) // self._together]
 
     def peers(self, shards: int) -> int:
-        """If each shard trades with so many. Those of a sector have scattered owners."""
+        """Count a rank's peers, if each shard trades with so many.
+
+        Those of a sector have scattered owners.
+        """
         return min(self.others, shards * self._scatter)
 
     def lent(self, vectors: int) -> Floats:
@@ -70,7 +76,7 @@ class Routes:
         return self._by_rank(1.0 * self.are_apart(flip)[self._prefixes])
 
     def are_apart(self, flip: int) -> NDArray[np.bool_]:
-        """For each prefix, whether the shard that differs in these bits is on another machine."""
+        """Tell by prefix whether the shard that differs in these bits is on another machine."""
         theirs = self._machines[np.arange(len(self._machines)) ^ flip]
         apart: NDArray[np.bool_] = (theirs >= 0) & (theirs != self._machines)
         return apart

@@ -54,7 +54,7 @@ class SectorWalk(LayoutWalk):
             self.layout = self._arranged(passes[0].lowest, self._next_tops[0])
 
     def _tops_until_swap(self, layout: Layout | None) -> list[Top]:
-        """For the coming passes that run as the matrix lies now, and at least one."""
+        """Choose global axes for the passes that run as the matrix lies now, and at least one."""
         coming = (self._passes[at] for at in range(self._passes_done, len(self._passes)))
         passes = list(takewhile(lambda each: each.transposed == self._is_transposed, coming))
         sides = self._shape.oriented(self._is_transposed).sides
@@ -170,7 +170,7 @@ class SectorWalk(LayoutWalk):
 
 
 def _next_tops(tops: Sequence[Top]) -> list[Top]:
-    """For each pass, the global axes after the next remap."""
+    """List for each pass the global axes after the next remap."""
     following: list[Top] = [()]
     for top, after in zip(tops[-2::-1], tops[:0:-1], strict=True):
         following.append(following[-1] if after == top else after)

@@ -46,7 +46,10 @@ class Results(Enum):
         return 2 if self is Results.APART else 1
 
     def buffers(self, rounds: int, overlaps: bool) -> int:
-        """While one round is computed, the next one arrives and the last one's results leave."""
+        """Count the buffers that so many rounds need.
+
+        While one round is computed, the next one arrives and the last one's results leave.
+        """
         return min(rounds, 1 if not overlaps else 3 if self is Results.IN_PLACE else 2)
 
 
@@ -81,7 +84,10 @@ class Borrowing(NamedTuple):
         return max(1, -(-self.items // (ranks * batches * batch)))
 
     def buffer_doubles(self, results: Results) -> int:
-        """For the fullest rank, which lends more than it borrows, with or without overlap."""
+        """Size the buffers, with overlap or without.
+
+        They suit the fullest rank, which lends more than it borrows.
+        """
         ownership = self.ownership
         fullest = ownership.most_doubles * ownership.ranks / ownership.stored_doubles
         items = max(
@@ -91,7 +97,7 @@ class Borrowing(NamedTuple):
         return round(results.parts * fullest * items * self.item_doubles)
 
     def transmission(self, routes: Routes, vectors: int) -> Transmission:
-        """With two vectors, as many results come back."""
+        """Describe what is sent. With two vectors, as many results come back."""
         times = self.items * self.item_doubles / self.ownership.stored_doubles
         return Transmission(times * routes.lent(vectors), routes.others, vectors * self.rounds)
 
@@ -113,7 +119,7 @@ def most_turns(ownership: Ownership, items_a_round: int) -> int:
 def borrowed_panels(
     ownership: Ownership, on_rows: bool, electrons: int, overlaps: bool = True
 ) -> Borrowing:
-    """For the matrices that have so many electrons on the rows, or else on the columns.
+    """Describe the panels of the matrices with so many electrons on the rows, or else the columns.
 
     Each label is taken to have as many strings.
     """
@@ -136,7 +142,7 @@ def borrowed_panels(
 
 
 def borrowed_rows(ownership: Ownership, cores: CoreClass, overlaps: bool = True) -> Borrowing:
-    """For a pair pass. An item is all the rows that hold one row core."""
+    """Describe what a pair pass borrows. An item is all the rows that hold one row core."""
     return Borrowing(ownership, cores.row_cores, cores.doubles, overlaps)
 
 
@@ -146,7 +152,10 @@ def is_shared_panel(panel_doubles: int) -> bool:
 
 
 def local_panels(threads: int, panel_doubles: int) -> int:
-    """In memory at a time, if the side has no global bits. That is one for each thread at most."""
+    """Count the panels that are in memory at a time, if the side has no global bits.
+
+    That is one for each thread at most.
+    """
     if not is_shared_panel(panel_doubles):
         return threads
     return -(-threads * _SHARED_DOUBLES_A_THREAD // panel_doubles)

@@ -20,12 +20,15 @@ class Traffic:
     """Volumes are in units of the largest rank's part of one vector."""
 
     def __init__(self, ownership: Ownership, ranks_per_machine: int = 1) -> None:
-        """With `ranks_per_machine`, only what leaves a machine is counted."""
+        """Prepare to count what ranks send.
+
+        With `ranks_per_machine`, only what leaves a machine is counted.
+        """
         self._ownership, self._holdings = ownership, Holdings(ownership)
         self._routes = Routes(ownership, ranks_per_machine)
 
     def sent(self, action: Action, phase: Phase) -> Floats:
-        """For each rank."""
+        """Count what each rank sends for this action."""
         nothing = np.zeros(self._ownership.ranks)
         return sum((each.volumes for each in self.transmissions(action, phase)), nothing)
 

@@ -200,7 +200,10 @@ def full_walk(
     passes: Sequence[Pass],
     layout: Layout | None,
 ) -> LayoutWalk | None:
-    """For the full vector, from `layout` or the best one. None if the inner bits find no room."""
+    """Begin a walk on the full vector, from `layout` or the best one.
+
+    None if the inner bits find no room.
+    """
     needs = [member.needed_axes(shape) for member in passes] or [shape.imaginary_mask]
     start = None if layout is None else layout[ownership.shard_bits :]
     stored = [each.global_axes for each in passes]

@@ -46,7 +46,10 @@ class Adapt(Training):
 
     @property
     def proof_plan(self) -> str:
-        """Until a round's first commit, only the plan before it gives the last digest."""
+        """The plan that gives the last digest.
+
+        Until a round's first commit, only the plan before it does.
+        """
         last, growth = self.entry.manifest, self._growth
         has_just_grown = growth.step == self.step != self.replanned_at
         if has_just_grown and last and last.plan == growth.previous_plan:

@@ -173,12 +173,12 @@ class Procedure:
 
     @property
     def energy(self) -> float | None:
-        """That of the run's result so far."""
+        """The energy of the run's result so far."""
         return self.entry.manifest.result.energy if self.entry.manifest else None
 
     @property
     def orbitals(self) -> RelaxedOrbitals | None:
-        """Those of the run's result so far, if they relax."""
+        """The orbitals of the run's result so far, if they relax."""
         return self.entry.manifest.orbitals if self.entry.manifest else None
 
     @property
@@ -204,7 +204,7 @@ class Procedure:
 
     @property
     def awaited_digests(self) -> Collection[int]:
-        """Those of the vectors that it had saved, and that a repair under way will save again."""
+        """The digests of its saved vectors that a repair under way will save again."""
         return ()
 
     @property

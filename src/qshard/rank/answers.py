@@ -147,7 +147,10 @@ def _block(state: LocalState, rows: Ints, columns: Ints) -> Numbers:
     shape, places = state.program.plan.shape, np.argsort(state.layout).tolist()
 
     def physical_of(states: Ints) -> Ints:
-        """It is linear in a state's bits, so each side is mapped only once."""
+        """Map states to physical indices.
+
+        That is linear in their bits, so each side is mapped only once.
+        """
         return deposit_bits(find_stored(shape.tapering, shape.qubits, states)[0], places)
 
     is_first, of_columns = state.mesh.rank == 0, physical_of(columns)
@@ -303,7 +306,7 @@ def _first_of_all(state: LocalState, keys: Floats, indices: Ints, count: int) ->
 
 
 def _order(keys: Floats, indices: Ints) -> Ints:
-    """As `np.lexsort((indices, keys))`, which takes ten times as long as sorting integers.
+    """Sort as `np.lexsort((indices, keys))` does, but as integers, which is ten times quicker.
 
     Each integer holds a rounded key above its position. Those that round alike are sorted again.
     """

@@ -1,4 +1,4 @@
-"""From a prepared state to its energy and gradient, checked."""
+"""Computes and checks the energy and gradient of a prepared state."""
 
 import math
 from collections.abc import Callable
@@ -85,7 +85,7 @@ def evaluate_energy(
 
 
 def _change_basis(state: LocalState, prepared: Digest) -> Digest:
-    """It only permutes a full vector, and only changes signs in a sector, so it rounds nothing."""
+    """Change the basis without rounding: a full vector is permuted, and a sector changes signs."""
     plan = state.program.plan
     changes = bool(plan.phases["basis"].passes)
     values = state.digest(by_place=False) if changes and not plan.shape.sector else None

@@ -57,7 +57,7 @@ def add_tour_derivatives(state: LocalState) -> float:
 
 
 def _add_derivatives(state: LocalState, find_gradients: Callable[[], Floats]) -> None:
-    """On rank 0, turn the `orbital_gradients` into the singles' derivatives, and add those."""
+    """Turn the `orbital_gradients` into the singles' derivatives, and add those, on rank 0."""
     last, work = state.program.plan.last_singles, state.work
     assert last
 

@@ -12,7 +12,10 @@ _padding_of = checked_cache(2)(Ownership.padding_of)
 
 
 def check_padding(state: LocalState) -> None:
-    """Of psi. Kernels may load whole vectors there, and count on zeros."""
+    """Raise `CorruptionError` if psi's padding is not zero.
+
+    Kernels may load whole vectors there, and count on zeros.
+    """
     runs = _padding_of(state.ownership, state.mesh.rank, state.layout)
     if len(runs):
         count = np.zeros(1, np.int64)

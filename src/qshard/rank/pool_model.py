@@ -98,7 +98,10 @@ class PoolModel:
         return self._by_generator(self._factors * gate_slopes)
 
     def curvatures(self, hamiltonian: PauliSum, energy: float, slopes: Floats) -> Floats:
-        """They grow with the slope as for two levels, whose best angle is always bounded."""
+        """Estimate the curvatures.
+
+        They grow with the slope as for two levels, whose best angle is always bounded.
+        """
         above = np.full(len(self._states), hamiltonian.constant - energy) - self._excess
         couplings, is_diagonal = np.zeros((self._qubits,) * 2), hamiltonian.x == 0
         diagonal = hamiltonian.z[is_diagonal].tolist(), hamiltonian.coefficients[is_diagonal]

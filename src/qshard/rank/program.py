@@ -92,7 +92,7 @@ class Program:
         return max([*sweeps, *(product.scratch_doubles for product in self.products.values())])
 
     def mean_of(self, phase: str, expectation: float, norm: float) -> float:
-        """Of an operator, from what its passes summed."""
+        """Compute an operator's mean from what its passes summed."""
         return float(self.constants[phase][0]) + expectation / norm
 
     def _source_of(self, name: str) -> bytes:

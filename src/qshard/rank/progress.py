@@ -88,7 +88,7 @@ class Timeline:
         self.passes[phase, run] = times + 0.5**part.bits, seconds + self.now().compute_s - began_s
 
     def mark(self, share: float) -> None:
-        """So much of the current phase is done."""
+        """Note that so much of the current phase is done."""
         if self.entered:
             self.phase_s = self.now().since(self.entered[-1][1]).compute_s / share
 
@@ -256,5 +256,8 @@ def _takes_products(request: Request) -> bool:
 
 
 def _is_trial_stage(request: Request) -> bool:
-    """It is no share of the simulation, and its time says nothing of the whole circuit's."""
+    """Whether this is a trial stage.
+
+    That is no share of the simulation, and its time says nothing of the whole circuit's.
+    """
     return isinstance(request, Prepare) and request.repeats == "stage"

@@ -33,7 +33,10 @@ class AmplitudeBlock(Struct, frozen=True, tag=True, eq=False):
 
 
 class AllAmplitudes(Struct, frozen=True, tag=True):
-    """Of a small state, without sending their indices there and back. Answered by `NonZeros`."""
+    """Asks for all amplitudes of a small state, without sending their indices there and back.
+
+    Answered by `NonZeros`.
+    """
 
 
 class Largest(Struct, frozen=True, tag=True):
@@ -63,7 +66,7 @@ class Marginals(Struct, frozen=True, tag=True):
 
 
 class Expectations(Struct, frozen=True, tag=True):
-    """Of the problem's observables. Answered by `Values`."""
+    """Asks for the means of the problem's observables. Answered by `Values`."""
 
 
 class DensityMatrices(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -73,7 +76,7 @@ class DensityMatrices(Struct, frozen=True, tag=True, omit_defaults=True):
 
 
 class Reduced(Struct, frozen=True, tag=True):
-    """These rows of the matrix of each of `Problem.reduced`, one after another, as `Values`.
+    """Asks for these rows of the matrix of each of `Problem.reduced`, in turn, as `Values`.
 
     An entry is the sum of its real and imaginary parts. No other query may go with this one.
     """
@@ -155,7 +158,10 @@ class Values(Struct, frozen=True, tag=True, eq=False):
 
 
 class Matrices(Struct, frozen=True, tag=True, eq=False):
-    """In PySCF's order, summed or with the spin axis of `make_rdm12s`. Real if the state is."""
+    """Density matrices in PySCF's order, summed or with the spin axis of `make_rdm12s`.
+
+    Real if the state is.
+    """
 
     one: NDArray[Any]
     two: NDArray[Any]

@@ -43,7 +43,7 @@ class Screened(NamedTuple):
     is_estimated: bool = False
 
     def slopes(self, gates: Sequence[Gate], shape: Shape) -> Floats:
-        """By each gate's angle."""
+        """Compute the energy's derivative by each gate's angle."""
         if isinstance(self.measured, SpinDensities):
             return _slopes_from(self.measured, gates, shape)
         return np.asarray(2 * self.measured * list(map(rotation_sign, gates)))
@@ -135,9 +135,10 @@ def _measure(state: LocalState, phase: str, neglected_share: float) -> SpinDensi
 
 
 def _slopes_from(densities: SpinDensities, gates: Sequence[Gate], shape: Shape) -> Floats:
-    """For the gate exp(a/2 (T - T+)), the derivative is Re <H psi| T - T+ |psi>.
+    """Compute the gates' derivatives from density matrices.
 
-    For exp(i a/2 (T + T+)), it is -Im <H psi| T + T+ |psi>.
+    For the gate exp(a/2 (T - T+)), the derivative is Re <H psi| T - T+ |psi>. For exp(i a/2 (T +
+    T+)), it is -Im <H psi| T + T+ |psi>.
     """
     places = {
         qubit: (spin, orbital)

@@ -41,7 +41,7 @@ class SpinDensities(NamedTuple):
     """For up with up, up with down, and down with down, <p+ r+ s q> at [p, q, r, s]."""
 
     def summed(self) -> tuple[NDArray[Any], NDArray[Any]]:
-        """Over spins."""
+        """Sum the matrices over spins."""
         up, mixed, down = self.two
         return self.one[0] + self.one[1], (up + down) + (mixed + mixed.transpose(2, 3, 0, 1))
 

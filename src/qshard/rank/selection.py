@@ -39,7 +39,7 @@ class Selection(NamedTuple):
 def select(
     model: PoolModel, slopes: Floats, curvatures: Floats, limits: AdaptLimits, chosen: int
 ) -> Selection:
-    """After `chosen` generators were added in earlier rounds."""
+    """Select a round's generators, after `chosen` were added in earlier rounds."""
     roots = np.sqrt(curvatures)
     scaled = slopes / np.where(roots > 0, roots, 1.0)
     weights = np.sqrt(roots)

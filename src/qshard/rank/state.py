@@ -167,7 +167,10 @@ class LocalState:
 
     @property
     def imaginary_bit(self) -> int:
-        """As a mask of the physical index. It is 0 for a real state."""
+        """The bit of the imaginary part, as a mask of the physical index.
+
+        It is 0 for a real state.
+        """
         return bits_of(self.program.plan.shape.imaginary_mask, self.layout)
 
     @property
@@ -255,7 +258,7 @@ class LocalState:
             checksum.check()
 
     def take_angles(self, angles: Floats, phase: Floats, with_lam: bool) -> None:
-        """They need not be those of any point."""
+        """Take these angles, which need not be those of any point, and clear the sums."""
         self.point = self.program.combinations.after(angles), phase, with_lam
         work = self.work
         squares = work.dropped_squares, work.late_square, work.rounded_squares, work.restored
@@ -286,7 +289,7 @@ class LocalState:
         self.work.psi[offsets], self.work.checksum[0] = values, checksum_of(values)
 
     def start_of(self, phase: str) -> tuple[Ints, Floats]:
-        """This rank's offsets and values of the state at which a sweep starts, or is undone."""
+        """Find this rank's offsets and values of the state where a sweep starts, or is undone."""
         return self._offsets(phase, self.layout)
 
     def _find_offsets(self, phase: str, layout: Layout) -> tuple[Ints, Floats]:
@@ -361,7 +364,10 @@ class LocalState:
 
     @property
     def hash_of_pieces(self) -> bytes:
-        """Of the program that is running. It is worked out once for each."""
+        """Hash the remaps' pieces of the program that is running.
+
+        It is worked out once for each.
+        """
         if self.program not in self._piece_hashes:
             schedules = map(self.schedule, self.program.plan.phases)
             found = sha256(
@@ -434,7 +440,7 @@ class LocalState:
         return both
 
     def whole_digest(self, digest: Digest | None = None) -> int:
-        """Of psi as it is now, or as it was when all ranks took their `digest`."""
+        """Sum the digest of psi as it is now, or as it was when all ranks took their `digest`."""
         own = np.array([sum((digest or self.digest()).shards) % (1 << 64)], np.uint64)
         return int(self.mesh.all_reduce(own.view(np.int64)).view(np.uint64)[0])
 
@@ -472,7 +478,10 @@ class LocalState:
             )
 
     def digest(self, by_place: bool = True) -> Digest:
-        """Unless it is `by_place`, the whole digest is the same for any order of the amplitudes."""
+        """Take psi's digests and norm.
+
+        Unless it is `by_place`, the whole digest is the same for any order of the amplitudes.
+        """
         sums = self.digest_sums(by_place)
         own = sums[:, 1:].sum(axis=0)
         own[-1:] -= self.work.checksum

@@ -61,7 +61,10 @@ def energy_chart(steps: Sequence[Committed], references: dict[str, float]) -> st
 def error_chart(
     steps: Sequence[Committed], yardstick: tuple[str, float] | None, in_hartree: bool = True
 ) -> str | None:
-    """Without a yardstick, the run's lowest energy stands in. None if no step differs from it."""
+    """Draw each step's error.
+
+    Without a yardstick, the run's lowest energy stands in. None if no step differs from it.
+    """
     iterates = [(step.step, step.energy) for step in steps if step.accepted]
     name, base = yardstick or ("the run's lowest", min((e for _, e in iterates), default=0.0))
     above = [(step, energy - base) for step, energy in iterates if energy > base]

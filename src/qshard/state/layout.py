@@ -67,17 +67,17 @@ class Shape(Struct, frozen=True, omit_defaults=True):
 
     @property
     def storage_option(self) -> Literal["full", "sector", "half", "even"]:
-        """Its name for users."""
+        """The storage's name for users."""
         return "half" if self.is_half else "even" if self.is_even else self.storage
 
     @property
     def group_order(self) -> int:
-        """Of the group of which one irrep is stored."""
+        """The order of the group of which one irrep is stored."""
         return self.sector.order if self.sector else 1 << len(self.tapering)
 
     @property
     def stored_doubles(self) -> int:
-        """In one whole vector."""
+        """The number of doubles in one whole vector."""
         return (self.sector.size if self.sector else 1 << self.qubits) << (not self.real)
 
     @property
@@ -91,7 +91,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
 
     @property
     def sides(self) -> tuple[Side, ...]:
-        """By their global bits: all qubits, or a sector's columns and then its rows."""
+        """The sides by their global bits: all qubits, or a sector's columns and then its rows."""
         if not self.sector:
             return (Side((1 << self.qubits) - 1, self.global_bits),)
         return (
@@ -100,7 +100,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
         )
 
     def oriented(self, transposed: bool) -> "Shape":
-        """If `transposed`, with a square sector's row axes and column axes exchanged."""
+        """Exchange a square sector's row axes and column axes, if `transposed`."""
         if not transposed:
             return self
         assert self.sector and self.sector.is_square
@@ -169,7 +169,7 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
 
     @property
     def halves(self) -> tuple[Parities, ...]:
-        """For a direct pass, the conditions for either member of the pairs that it rotates."""
+        """The conditions for either member of the pairs that a direct pass rotates."""
         return ()
 
     @property

@@ -49,7 +49,7 @@ class Ownership(Struct, frozen=True, dict=True, omit_defaults=True):
 
     @property
     def stored_doubles(self) -> int:
-        """In one whole vector."""
+        """The number of doubles in one whole vector."""
         return self.format.start(self.shards)
 
     @cached_property
@@ -124,7 +124,10 @@ class Ownership(Struct, frozen=True, dict=True, omit_defaults=True):
         return np.concatenate(runs)
 
     def matrices_of(self, rank: int) -> list[Matrix]:
-        """For sector storage. Offsets count from the start of the rank's vectors."""
+        """List a rank's matrices of a sector.
+
+        Offsets count from the start of the rank's vectors.
+        """
         assert self.sector
         return [
             matrix

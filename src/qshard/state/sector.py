@@ -41,11 +41,11 @@ class Sector(Struct, frozen=True, omit_defaults=True):
 
     @property
     def order(self) -> int:
-        """Of the group: the number of possible labels."""
+        """The group's order, which is the number of possible labels."""
         return order_of(self.labels)
 
     def label_of(self, axes: int) -> int:
-        """Of a basis state, or of a flip, which keeps the irrep if its label is 0."""
+        """Find the label of a basis state or a flip. A flip keeps the irrep if its label is 0."""
         return label_of(axes, self.labels)
 
     def string_counts(self, axes: int) -> Ints:
@@ -84,7 +84,7 @@ class Sector(Struct, frozen=True, omit_defaults=True):
         return np.array([[unit.bit_length() - 1 for unit in units(side)] for side in sides])
 
     def mirrored(self, axes: int) -> int:
-        """Of a square sector: each row axis becomes the column axis of its rank, and back."""
+        """Turn each row axis of a square sector into the column axis of its rank, and back."""
         pairs = zip(units(self.row_axes), units(self.column_axes), strict=True)
         return sum(b * bool(axes & a) + a * bool(axes & b) for a, b in pairs)
 

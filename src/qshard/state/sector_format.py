@@ -68,7 +68,10 @@ class Labelling(NamedTuple):
 
     @property
     def row_table(self) -> Ints:
-        """That of the local rows. It gives labels, but rows are numbered without regard to them."""
+        """The string table of the local rows.
+
+        It gives labels, but rows are numbered without regard to them.
+        """
         return string_table(self.rows, self.order)
 
     def local_label(self, prefix: int) -> int:
@@ -76,12 +79,12 @@ class Labelling(NamedTuple):
         return self.irrep ^ label_of(prefix, self.prefix)
 
     def column_labels(self, matrix: Matrix, rows: slice = slice(None)) -> Ints:
-        """For each row, the label of the columns that it holds."""
+        """Find for each row the label of the columns that it holds."""
         own = labels_of(strings(len(self.rows), matrix.row_ones)[rows], self.rows)
         return own ^ self.local_label(matrix.prefix)
 
     def column_strings(self, ones: int) -> list[Ints]:
-        """For each label, the columns of a row that holds it."""
+        """List for each label the columns of a row that holds it."""
         return strings_by_label(self.columns, self.order, ones)
 
 
@@ -118,7 +121,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
 
     @classmethod
     def of(cls, shape: Shape) -> "SectorFormat":
-        """With its shards in the order of their prefixes."""
+        """Make a shape's format, with its shards in the order of their prefixes."""
         assert shape.sector
         columns, rows = shape.sides
         bits = rows.local_bits, columns.local_bits, rows.global_bits, columns.global_bits
@@ -130,7 +133,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         return replace(empty, prefixes=tuple(filter(empty.doubles, range(1 << shape.global_bits))))
 
     def with_segments_for(self, layouts: Iterable[Layout]) -> "SectorFormat":
-        """With room to spread the rows in these layouts. There must be one at least."""
+        """Add room to spread the rows in these layouts. There must be one at least."""
         low = self.column_bits - self.spread_mask.bit_count()
         choices = (self.labelling(layout).columns[:low] for layout in layouts)
         segments = longest_of(choices, order_of(self.labels))
@@ -157,7 +160,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         return self.widths[column_ones] if self.labels else comb(self.column_bits, column_ones)
 
     def segment_starts(self, column_ones: Ints) -> Ints:
-        """With one more axis, for the value of the spread bits."""
+        """Find where segments start, along one more axis for the value of the spread bits."""
         values = np.arange(1 << self.spread_mask.bit_count())
         lengths = _entries(self.segments, column_ones[..., None] - bit_counts(values))
         starts: Ints = lengths.cumsum(axis=-1) - lengths
@@ -175,7 +178,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
 
     @property
     def spread_mask(self) -> int:
-        """As many of the highest local column bits as there are global ones."""
+        """The mask of as many of the highest local column bits as there are global ones."""
         return self.column_mask & ~(self.column_mask >> self.global_column_bits)
 
     @property
@@ -211,7 +214,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         return tuple(zip(columns, rows, strict=True)) if is_square else None
 
     def matrices(self, prefix: int, offset: int = 0) -> Iterator[Matrix]:
-        """Those of the shard with this prefix, if it starts at `offset`."""
+        """List the matrices of the shard with this prefix, if it starts at `offset`."""
         global_row_ones = (prefix >> self.global_column_bits).bit_count()
         global_column_ones = prefix.bit_count() - global_row_ones
         for row_ones, column_ones in self.counts:

@@ -30,7 +30,7 @@ class Grid(NamedTuple):
     columns: Ints
 
     def relabelled(self, places: Sequence[int]) -> "Grid":
-        """With bit b of each index at bit `places[b]`. A layout gives logical indices."""
+        """Move bit b of each index to bit `places[b]`. A layout gives logical indices."""
         return Grid(
             self.starts, deposit_bits(self.rows, places), deposit_bits(self.columns, places)
         )

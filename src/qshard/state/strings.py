@@ -54,7 +54,7 @@ def labels_of(values: Ints, labels: Labels) -> Ints:
 
 @checked_cache(16)
 def strings_by_label(labels: Labels, order: int, ones: int) -> list[Ints]:
-    """For each label, its strings in ascending order. Callers must not change them."""
+    """List each label's strings in ascending order. Callers must not change them."""
     every = strings(len(labels), ones)
     if order == 1:
         return [every]
@@ -63,7 +63,7 @@ def strings_by_label(labels: Labels, order: int, ones: int) -> list[Ints]:
 
 
 def numbers_of(values: Ints, labels: Labels) -> Ints:
-    """Of each string, how many smaller ones have as many ones and the same label."""
+    """Count for each string the smaller ones that have as many ones and the same label."""
     counts = string_counts(labels, order_of(labels))
     numbers, ones, label = (np.zeros(values.shape, np.int64) for _ in range(3))
     for bit, own in enumerate(labels):

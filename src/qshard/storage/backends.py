@@ -1,4 +1,4 @@
-"""From a cluster file to its ledger, and to the amplitudes that its machines share."""
+"""Opens a cluster file's ledger, and the amplitudes that its machines share."""
 
 from pathlib import Path
 

@@ -228,8 +228,9 @@ class DirectoryLog:
         return self._entries / f"{number:012d}"
 
     def _write_drafts(self, data: bytes, draft: Path, second_draft: Path) -> None:
-        """On a full disk, store a writer's first entry once, in the room of older entries' copies.
+        """Write both drafts.
 
+        On a full disk, store a writer's first entry once, in the room of older entries' copies.
         Only that entry shuts out the writer before, whose uncommitted files may fill the disk.
         """
         try:
@@ -386,7 +387,7 @@ class DirectoryLedger:
                         tally.note(newest)
 
     def prefer(self, fingerprint: str) -> None:
-        """It has one address."""
+        """Do nothing, since a folder has one address."""
 
     def close(self) -> None:
         """Nothing is held open."""
@@ -420,7 +421,10 @@ def _drop_copies(copies: Iterable[Path]) -> None:
 
 
 def _newest_entry(folder: Path) -> int | None:
-    """Of a name's log. None if there is no run, and -1 if that log is lost or cannot be listed."""
+    """Find the newest entry of a name's log.
+
+    None if there is no run, and -1 if that log is lost or cannot be listed.
+    """
     try:
         with suppress(FileNotFoundError, NotADirectoryError):
             matches = (_ENTRY_OR_DRAFT.fullmatch(each.name) for each in (folder / "log").iterdir())
@@ -434,7 +438,10 @@ def _newest_entry(folder: Path) -> int | None:
 
 
 def require_same_run(folder: Path, inode: int | None) -> None:
-    """By a `RunFolder`'s inode. A backup that takes a run's place has the same identity."""
+    """Raise unless the folder still has a `RunFolder`'s inode.
+
+    A backup that takes a run's place has the same identity.
+    """
     if inode is not None:
         with disk_access("open", shown(folder / "log")):
             if (folder / "log").stat().st_ino != inode:

@@ -88,7 +88,7 @@ def held_open(folder: Path) -> Iterator[Path]:
 
 
 def shown(path: Path) -> str:
-    """For messages, also of a path under `held_open`."""
+    """Spell a path for messages, also one under `held_open`."""
     return os.path.realpath(path) if path.is_relative_to(_HELD) else str(path)
 
 

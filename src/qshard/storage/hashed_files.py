@@ -140,7 +140,7 @@ class HashedWriter(HashedFile):
             self._note(error)
 
     def _name(self) -> None:
-        """It has its name from the start."""
+        """Do nothing, since the file has its name from the start."""
 
 
 class HashedCopy(HashedWriter):

@@ -93,7 +93,7 @@ class Log(Protocol):
         """
 
     def get(self, name: str) -> bytes | None:
-        """From an intact copy, if it has one."""
+        """Read an object from an intact copy, if it has one."""
 
     def sync_objects(self) -> None:
         """Make safe the objects whose writer has died before it could."""
@@ -121,7 +121,7 @@ class Log(Protocol):
     def nested_identities(self) -> list[str]: ...
 
     def remove_nested(self, identity: str) -> None:
-        """With its objects. A crash may leave a part of it."""
+        """Remove a nested log with its objects. A crash may leave a part of it."""
 
     def discard_shards(self, identities: tuple[str, ...]) -> None:
         """What these runs have saved beside a name's log, when it was used as a run's folder."""
@@ -137,10 +137,10 @@ class Ledger(Protocol):
     """Where the last high-water mark can be noted outside every log, if anywhere."""
 
     def run_log(self, name: str) -> Log:
-        """That of a run's name. It is never removed, so none of its numbers comes again."""
+        """Open the log of a run's name. It is never removed, so none of its numbers comes again."""
 
     def cluster_log(self, name: str) -> Log:
-        """For the cluster's own affairs, such as who leads and which jobs wait."""
+        """Open a log for the cluster's own affairs, such as who leads and which jobs wait."""
 
     def run_logs(self) -> dict[str, int]:
         """Every name that a run has had, with the number of its log's newest entry, or -1."""
@@ -183,13 +183,13 @@ class WitnessedLedger(Ledger, Protocol):
         """Accept every run as it now is, even if it has gone back or has gone."""
 
     def high_water(self) -> HighWaterMark:
-        """Of a committed entry, in a ledger that is replicated."""
+        """Read the term and index of a committed entry, in a ledger that is replicated."""
 
     def fingerprint(self) -> str:
         """Differs in a copy of the ledger, as far as the back end can tell."""
 
     def prefer(self, fingerprint: str) -> None:
-        """Before its first use: which to take, if its addresses lead to several ledgers."""
+        """Say before its first use which ledger to take, if its addresses lead to several."""
 
 
 def is_name(name: str) -> bool:

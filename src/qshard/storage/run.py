@@ -190,7 +190,7 @@ class Run(RunView):
         self._request = request
 
     def annotate(self, term: int, events: Sequence[StoredEvent] = ()) -> None:
-        """Like `note`, but an object that has not taken the run over yet does not do so."""
+        """Record events like `note`, but without taking the run over if this object has not yet."""
         if self._held_epoch is not None:
             return self.note(None, events)
         for _ in range(_TAKEOVER_TRIES):
@@ -324,8 +324,11 @@ class Run(RunView):
             self.log.discard(blob)
 
     def retention_without_room(self) -> Retention:
-        """After `begin_epoch` has found a folder's disk full. No write of this object is under way,
-        and it will commit none of the attempts that it has named."""
+        """Say which files to keep, after `begin_epoch` has found a folder's disk full.
+
+        No write of this object is under way, and it will commit none of the attempts that it has
+        named.
+        """
         is_own_epoch = self._register.is_ours and self._held_epoch == self.epoch
         retention = self.retention()
         return replace(retention, first_live=(self.epoch + 1, 0)) if is_own_epoch else retention

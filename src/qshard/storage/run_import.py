@@ -177,7 +177,7 @@ class RunImport:
         )
 
     def _free_name(self, name: str) -> tuple[str, Name]:
-        """This name if no run has it, and otherwise the first of its forks' names that is free."""
+        """Take this name if no run has it, and otherwise its forks' first free name."""
         forks = (f"{_stem(name)}.fork{number}" for number in count(1))
         candidate = name
         while True:

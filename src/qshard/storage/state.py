@@ -31,7 +31,7 @@ class ShardRecord(Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, ownership: Ownership, shard: int, digest: int) -> "ShardRecord":
-        """Without a file."""
+        """Describe a shard that has no file."""
         shards = ownership.format
         start, stop, prefix = shards.start(shard), shards.start(shard + 1), shards.prefix(shard)
         return cls(shard, ownership.owner_of(shard), start, stop, digest, prefix=prefix)
@@ -88,7 +88,7 @@ class StoredState(Struct, frozen=True):
 
     @property
     def digest(self) -> int:
-        """Of the whole state. It is the same for any layout and rank count."""
+        """The digest of the whole state. It is the same for any layout and rank count."""
         return sum(map(self._digest_of, range(self.shards))) % 2**64
 
     def record(self, shard: int) -> ShardRecord:

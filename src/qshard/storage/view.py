@@ -111,7 +111,7 @@ class RunView:
 
     @property
     def inode(self) -> int | None:
-        """Of a run that is a user's folder."""
+        """The inode of a run that is a user's folder."""
         return self._name_log.inode
 
     @property
@@ -237,7 +237,7 @@ class RunView:
         return None if is_early_blob or self.log is self._name_log else fault
 
     def _bad_copies(self) -> dict[str, str]:
-        """Of the objects that have just one intact copy."""
+        """List the faults of the objects that have just one intact copy."""
         pages = (
             page_name(name, series, page)
             for name, series in self.series.items()

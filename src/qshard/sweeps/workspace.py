@@ -166,7 +166,7 @@ class Workspace:
         return self.steps.undone if is_adjoint else self.steps.psi, self.steps.lam
 
     def note_copy(self, values: Floats, sign: int) -> None:
-        """With the sign 1 for each copy of the values, and -1 after a copy's last use."""
+        """Count a copy of the values with the sign 1, and after its last use with -1."""
         threads = 1 + len(values) // (2 * TICKET_DOUBLES)
         self.team.run(add_checksum, values, sign, self.copies, threads=threads)
 

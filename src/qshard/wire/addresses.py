@@ -49,7 +49,7 @@ def listen_address(hosts: Sequence[str], chosen: str | None = None) -> str:
 
 
 def exchange_address(network: str, listen: str) -> str:
-    """This machine's address on an interface such as ib0, or in a subnet such as 10.1.0.0/16."""
+    """Find this machine's address on an interface such as ib0, or in a subnet like 10.1.0.0/16."""
     try:
         subnet = ip_network(network, strict=False) if "/" in network else None
     except ValueError as error:

@@ -87,7 +87,7 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
 
     @property
     def silent_s(self) -> float:
-        """Since any bytes were read."""
+        """The seconds since any bytes were read."""
         return self._loop.time() - self._heard_at
 
     @property

@@ -173,7 +173,7 @@ class QshardDevice(Device):  # type: ignore[misc]
 
 
 def _generator(seed: Any) -> np.random.Generator:
-    """From any seed that `default.qubit` takes."""
+    """Make a generator from any seed that `default.qubit` takes."""
     if isinstance(seed, str) and seed == "global":
         seed = np.random.randint(1 << 31)
     elif qml.math.get_interface(seed) == "jax":
@@ -184,7 +184,7 @@ def _generator(seed: Any) -> np.random.Generator:
 
 
 def _has_many_means(tape: Any) -> bool:
-    """Then one sweep for their weighted sum is cheaper than one for each, despite its planning."""
+    """Whether one sweep for the means' weighted sum is cheaper than one for each, with planning."""
     wanted = () if tape is None else tape.measurements
     means = all(isinstance(each, kinds.ExpectationMP) for each in wanted)
     return means and len(wanted) > _MOST_SEPARATE_SWEEPS and _suits_adjoint(tape)

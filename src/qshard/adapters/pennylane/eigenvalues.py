@@ -28,7 +28,10 @@ _PAULIS = {"X": qml.X, "Y": qml.Y, "Z": qml.Z}
 
 
 class Eigenbasis(NamedTuple):
-    """After `gates`, the observable is diagonal. A constant's `values` are one number."""
+    """The `gates` that make an observable diagonal, and its eigenvalues.
+
+    A constant's `values` are one number.
+    """
 
     gates: list[Any]
     values: Callable[[WireBits], Any]
@@ -64,7 +67,10 @@ def spectrum_of(observable: Any) -> Eigenbasis:
 
 
 def _of_overlapping(operands: list[Any], is_sum: bool) -> Eigenbasis:
-    """Of their sum or product. PennyLane's eigenvectors are orthogonal only for some of those."""
+    """Diagonalise the operands' sum or product.
+
+    PennyLane's eigenvectors are orthogonal only for some of those.
+    """
     if len(operands) == 1:
         return spectrum_of(operands[0])
     with unrecorded():
@@ -103,7 +109,7 @@ def _through_modifier(observable: Any, inner: Eigenbasis) -> Eigenbasis:
 
 
 def index_of(bits: WireBits, wires: Any) -> Any:
-    """With the first wire as the highest bit."""
+    """Combine the wires' bits into an index, with the first wire as the highest bit."""
     return sum(bits[wire] << place for place, wire in enumerate(reversed(wires.labels)))
 
 

@@ -72,7 +72,7 @@ class BasisGroup(NamedTuple):
 
 
 def rotations_for(group: BasisGroup | TermGroup, wires: Any) -> dict[WireRotation, float] | None:
-    """Those that give the probabilities of the group's basis, if that is X, Y or Z on each wire."""
+    """Find the rotations into the group's basis, if that is X, Y or Z on each wire."""
     if isinstance(group, TermGroup):
         flipped = members_of(group.x)
         basis = {wires.labels[k]: _TO_Y if (group.z >> k) & 1 else _TO_X for k in flipped}
@@ -114,7 +114,10 @@ def as_tally(drawn: Ints | Tally) -> Tally:
 
 
 def results_of(wanted: Sequence[Sampled], drawn: Ints | Tally, wires: Any) -> list[Any]:
-    """Of measurements in one basis. They get a tally only if they all follow from one."""
+    """Compute the results of measurements in one basis.
+
+    They get a tally only if they all follow from one.
+    """
     tally = cache(lambda: as_tally(drawn))
     rows = cache(lambda: _as_rows(cast(Ints, drawn), len(wires)))
 

@@ -110,7 +110,7 @@ def in_general_position(matrix: Any, name: str) -> tuple[Any, Any]:
 
 
 def eliminated(unitary: Any, order: Sequence[int]) -> list[tuple[tuple[int, ...], Any]]:
-    """Its factors, first to last: a row and its phase, or neighbours in `order` and their angle."""
+    """Factor a unitary, first to last, into rows' phases and rotations of neighbours in `order`."""
     rows = {index: unitary[..., index, :] for index in order}
     factors: list[tuple[tuple[int, ...], Any]] = []
     for done, column in enumerate(order):

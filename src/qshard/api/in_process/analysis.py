@@ -32,7 +32,10 @@ def analysed(
     operators: Sequence[PauliSum],
     order: SpinOrder,
 ) -> tuple[Analysis, Floats]:
-    """With the CI matrix. The first of the `operators` is the Hamiltonian."""
+    """Analyse the circuit's state, and return its CI matrix too.
+
+    The first of the `operators` is the Hamiltonian.
+    """
     began, psi = time.perf_counter(), sector.state(sector.circuit, params)
     spins = _spin_operators(molecule.orbitals, order)
     (energy, variance), *rest = (mean_and_variance(sector, psi, x) for x in (*operators, *spins))

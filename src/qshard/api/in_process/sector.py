@@ -157,7 +157,7 @@ class SmallSector:
         return psi
 
     def gradient(self, gates: Rotations, params: Floats, psi: Floats, lam: Floats) -> Floats:
-        """Of <psi|H|psi>, from the state and H times it."""
+        """Compute the gradient of <psi|H|psi> from the state and H times it."""
         turns, both = gates.sines_and_cosines(params), np.column_stack([psi, lam])
         slopes = kernels.rotate_back(*self._tables, gates.moves, *turns, both)
         (start, turned), square = both.T, np.sum(lam * lam)
@@ -176,7 +176,10 @@ class SmallSector:
 
 
 def mean_of(psi: Floats, lam: Floats) -> float:
-    """Of the operator that made `lam`. BLAS would wake its threads for so short a sum."""
+    """Compute the mean of the operator that made `lam`.
+
+    BLAS would wake its threads for so short a sum.
+    """
     _expect("its norm", norm := np.sum(psi * psi), 1.0)
     return float(np.sum(psi * lam) / norm)
 
@@ -219,7 +222,7 @@ def _moves(gates: Sequence[Gate]) -> _Moves | None:
 
 
 def _determinants(spins: list[list[int]], start: int, labels: Ints) -> Ints | None:
-    """Those with the counts and the label of `start`, in rising order, unless they are too many."""
+    """List the determinants with the counts and label of `start`, ascending, unless too many."""
     orbitals, counts = len(spins[0]), [(start & mask_of(each)).bit_count() for each in spins]
     if (total := math.prod(math.comb(orbitals, each) for each in counts)) > _MOST_OF_ALL_IRREPS:
         return None

@@ -66,9 +66,10 @@ class MolecularBuilder(AnsatzBuilder):
         return super().finish().with_spin_order(self.spin_order)
 
     def finish_excitations(self) -> Ansatz:
-        """With complex integrals, each excitation is followed by its imaginary partner.
+        """Finish the ansatz.
 
-        The partner of the parameter `name` is `imag_name`, and takes its start's imaginary part.
+        With complex integrals, each excitation is followed by its imaginary partner. The partner of
+        the parameter `name` is `imag_name`, and takes its start's imaginary part.
         """
         if self._is_complex:
             pairs = [*self._parameters.items()]
@@ -82,7 +83,7 @@ class MolecularBuilder(AnsatzBuilder):
         return self.finish()
 
     def spin_parameter(self, name: str, spin: int, start: float) -> Expression:
-        """In a closed shell both spins share it."""
+        """Get one spin's parameter, which in a closed shell both spins share."""
         return self.parameter(name if self.closed_shell else f"{name}_{'ab'[spin]}", start)
 
     def orbital_rotation(self, name: str, p: int, q: int, starts: Iterable[float]) -> list[Gate]:

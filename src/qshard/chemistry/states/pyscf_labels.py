@@ -19,8 +19,9 @@ _LARGEST_ASYMMETRY = 1e-3
 
 
 def labelled(pyscf: Any, molecule: Molecule, mean_field: Any, active: Numbers) -> Molecule:
-    """As in PySCF, the reference fixes the state's symmetry only if the molecule has `symmetry`.
+    """Label the molecule's orbitals by their irreps.
 
+    As in PySCF, the reference fixes the state's symmetry only if the molecule has `symmetry`.
     `active` is [spin, basis function, orbital].
     """
     system, plain = mean_field.mol, replace(molecule, target=Target())
@@ -69,7 +70,10 @@ def electrons_of(solver: Any, nelec: Any) -> tuple[int, int]:
 
 
 def with_target_of_cas(molecule: Molecule, cas: Any) -> Molecule:
-    """That of its solver's `wfnsym` and spin. As in PySCF, the former needs `orbsym`."""
+    """Take the wanted state from the solver's `wfnsym` and spin.
+
+    As in PySCF, the former needs `orbsym`.
+    """
     solver, irrep = cas.fcisolver, None
     wfnsym, orbsym = getattr(solver, "wfnsym", None), getattr(solver, "orbsym", None)
     if wfnsym is not None and (cas.mol.symmetry or orbsym is not None):
@@ -79,7 +83,10 @@ def with_target_of_cas(molecule: Molecule, cas: Any) -> Molecule:
 
 
 def has_chosen_wfnsym(cas: Any) -> bool:
-    """If none was set, PySCF's `kernel` puts the number of its mean field's irrep there."""
+    """Whether the user has set `wfnsym`.
+
+    If none was set, PySCF's `kernel` puts the number of its mean field's irrep there.
+    """
     wfnsym, field = cas.fcisolver.wfnsym, cas._scf
     is_unused = getattr(cas.fcisolver, "orbsym", None) is None  # `kernel` sets that too.
     if isinstance(wfnsym, str) or is_unused or not hasattr(field, "get_wfnsym"):

@@ -318,7 +318,7 @@ def _have_all_hung_up(outcomes: _Outcomes) -> bool:
 
 
 def _failures(outcomes: _Outcomes) -> dict[Coordinator, OSError]:
-    """Of those that may be running still."""
+    """Pick the errors of the coordinators that may still be running."""
     return {
         coordinator: error
         for coordinator, error in outcomes.items()

@@ -49,7 +49,10 @@ class RunClaims:
         return partial(self._leave, claim)
 
     def confirm(self, run: RunRef) -> None:
-        """After a submission, which has shut out any command that took the directory meanwhile."""
+        """Confirm the claim after a submission.
+
+        That has shut out any command that took the directory meanwhile.
+        """
         with self._changing:
             claim = self._of(run.name)
             claim.run = run
@@ -75,7 +78,7 @@ class RunClaims:
                 self._leader.ask_once(calls.Stop(claim.run), calls.Done)
 
     def close(self) -> None:
-        """Once the cluster has ended. A forked child only closes its copies."""
+        """Give up all claims, once the cluster has ended. A forked child only closes its copies."""
         while self._held:
             name, claim = self._held.popitem()
             if os.getpid() == self._owner_pid:

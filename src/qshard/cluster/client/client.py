@@ -79,10 +79,11 @@ class _PlanShape(Struct):
 
 
 class Client:
-    """Without a cluster file a run is a directory, and with one it is a name in the ledger.
+    """Starts, follows and reads runs.
 
-    A name means whichever run has it now. Whoever makes several calls about one run passes the
-    `RunRef` from `find` or from `RunEvents`, and gets an error if that run has been deleted.
+    Without a cluster file a run is a directory, and with one it is a name in the ledger. A name
+    means whichever run has it now. Whoever makes several calls about one run passes the `RunRef`
+    from `find` or from `RunEvents`, and gets an error if that run has been deleted.
 
     Iterators yield steps after their commit, each exactly once and in order, and raise the
     error that ends a run. They check their arguments and submit before they are returned.
@@ -328,7 +329,7 @@ class Client:
         return self._backend.read(calls.FetchHistory(self._ref(run)), calls.History)
 
     def problem(self, run: str | RunRef) -> Problem:
-        """As it was given. `result` has the circuit that it has grown to."""
+        """Read the run's problem as it was given. `result` has the circuit that it has grown to."""
         return codec.decode(self._stored_object(run, "problem"), Problem)
 
     def result(self, run: RunSnapshot) -> tuple[Problem, Floats]:

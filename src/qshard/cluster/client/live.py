@@ -121,7 +121,10 @@ def stop(run: RunRef) -> None:
 
 
 def _fence_out(stored: Run, call: calls.Stop) -> None:
-    """Without the file no command has the run, so a full or read-only disk is no obstacle."""
+    """Stop a run at rest in its ledger, which shuts out any writer.
+
+    Without the file no command has the run, so a full or read-only disk is no obstacle.
+    """
     try:
         records.stop_at_rest(stored, call.request)
     except UnavailableError:

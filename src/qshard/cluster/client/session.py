@@ -35,9 +35,10 @@ class _Planned(NamedTuple):
 
 
 class Session:
-    """Its ranks stay alive between requests, unless another job needs their room.
+    """Evaluates one plan many times.
 
-    Any thread may make requests. The `fallback` takes those whose plan does not fit in memory.
+    Its ranks stay alive between requests, unless another job needs their room. Any thread may make
+    requests. The `fallback` takes those whose plan does not fit in memory.
     """
 
     def __init__(

@@ -47,7 +47,7 @@ def plan_at(
     optimizer: OptimizerSettings | None,
     settings: bytes = b"",
 ) -> bytes:
-    """For a run that starts or goes on at these parameters."""
+    """Make the plan of a run that starts or goes on at these parameters."""
     gradient = procedure_of(kind).needs_lam(optimizer)
     points = [params, *points_in(procedure_of(kind).targets_in(settings))]
     drift = drift_check_of(usual := plan(gradient, False))

@@ -206,7 +206,7 @@ class _AllocationPass:
         return room
 
     def _make_room(self, claim: Claim, demand: Demand) -> bool:
-        """If displacing runs is enough, mark as few as that takes, and reserve the room."""
+        """Mark as few runs to be displaced as will do, and reserve the room, if that is enough."""
         if claim.is_request:
             room = self._soon
         else:

@@ -101,9 +101,10 @@ class Audits:
             self._inquiry = None
 
     async def defer_for_leavers(self, commit: Commit, group: RankGroup) -> None:
-        """Before a commit, keep the last one for the next audit if one of its machines has left.
+        """Keep the last commit for the next audit, if one of its machines has left.
 
-        To repeat it now would undo what a ready spare gains. A new plan could not repeat it.
+        Call this before a commit. To repeat it now would undo what a ready spare gains. A new plan
+        could not repeat it.
         """
         job, audit = self._job, self._job.entry.audit
         if job.entry.manifest:
@@ -228,7 +229,7 @@ class Audits:
             self._authors = seats_of(group.counts)
 
     async def conclude_inquiry(self, group: RankGroup) -> None:
-        """After a failed audit, name the machine that is in each pair of differing rehearsals."""
+        """Name the machine that is in each pair of differing rehearsals, after a failed audit."""
         if inquiry := self._inquiry:
             await self._accuse(inquiry.finding, await self._differing(inquiry, group))
 
@@ -245,7 +246,7 @@ class Audits:
 
     @property
     def _audited_snapshot(self) -> str:
-        """That of the last audit, unless another plan has computed its step."""
+        """Name the last audit's snapshot, unless another plan has computed its step."""
         audit = self._job.entry.audit
         return audit.snapshot if audit.step > self._job.procedure.replanned_at else ""
 

@@ -83,7 +83,10 @@ class CallHandler:
         await self._runs.surveyor.runs.keep_reading()
 
     async def answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
-        """It is cancelled if the client leaves. A change to the queue is then still completed."""
+        """Answer a client's call, unless the client leaves first.
+
+        A change to the queue is then still completed.
+        """
         if not (
             isinstance(call, calls.Describe | calls.Watch) and self.scheduler.job_of(call.run.name)
         ):
@@ -138,7 +141,10 @@ class CallHandler:
 
 
 async def _completed(change: Coroutine[None, None, calls.Reply]) -> calls.Reply:
-    """It goes on if the client leaves. An error that nobody is then told of is logged."""
+    """Await a change that goes on even if the client leaves.
+
+    An error that nobody is then told of is logged.
+    """
 
     def log_error(task: asyncio.Task[calls.Reply]) -> None:
         if not task.cancelled() and (error := task.exception()):

@@ -62,7 +62,10 @@ class Room(NamedTuple):
 
 
 class ClaimState(Enum):
-    """In the first three, a job that has failed or is growing still holds the room that it had."""
+    """The stages of a claim.
+
+    In the first three, a job that has failed or is growing still holds the room that it had.
+    """
 
     SIZING = auto()
     """Its demand is being worked out. If it holds nothing, no later run is admitted meanwhile."""
@@ -155,7 +158,10 @@ class Claim:
         return self.counts.keys() | self.ready_spares
 
     def usable(self, slots: int) -> int:
-        """Of so many. Other runs' spares may replace ranks that it has lost, but add none."""
+        """Count how many of these slots the job may use.
+
+        Other runs' spares may replace ranks that it has lost, but add none.
+        """
         return max(slots - self.spare_slots, min(slots, self.most_held))
 
     def ask(self, demand: Demand) -> None:
@@ -186,7 +192,10 @@ class Claim:
         self.memory_bytes = {name: self.memory_bytes[name] for name in self.counts}
 
     def size_again(self) -> None:
-        """On other machines a job may need other ranks. One that has its ranks keeps them."""
+        """Have the job sized anew, since on other machines it may need other ranks.
+
+        One that has its ranks keeps them.
+        """
         if self.demand or not self.granted:
             self._enter(ClaimState.SIZING, ClaimState.SIZING, *_ASKING, ClaimState.WITHDRAWN)
 
@@ -210,7 +219,10 @@ class Claim:
             self.state = ClaimState.WITHDRAWN
 
     def lend(self, claims: Iterable["Claim"]) -> None:
-        """To those that wait now. Later requests wait for the next commit, so the run goes on."""
+        """Lend the run's room to the requests that wait now.
+
+        Later requests wait for the next commit, so the run goes on.
+        """
         self.borrowers = {each for each in claims if each.demand and self in each.lenders}
 
     def may_displace(self, other: "Claim") -> bool:

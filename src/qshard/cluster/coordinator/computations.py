@@ -84,9 +84,10 @@ class Computations:
             repairs += any(done)
 
     async def _read_files(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
-        """Without a shard folder, take a rank for each that wrote files, on its machine if free.
+        """Answer a request that loads saved files.
 
-        If so many cannot hold the state, take all slots.
+        Without a shard folder, take a rank for each that wrote files, on its machine if free. If so
+        many cannot hold the state, take all slots.
         """
         if not (homes := self._context.store.homes):
             return await self._in_turn(ComputeJob(call, load), tell)

@@ -140,7 +140,7 @@ class LeaseWatch:
 
 
 class Election:
-    """Of a private cluster: there is no rival, and no queue outlives the command."""
+    """The leadership of a private cluster: there is no rival, and no queue outlives the command."""
 
     def __init__(self) -> None:
         self.lease = Lease()
@@ -300,7 +300,7 @@ class LedgerElection(Election):
             self._stored_call = latest
 
     def _store(self, lease: Lease) -> None:
-        """Only ever follows this coordinator's own entry, so one that has lost stays out.
+        """Store the lease only after this coordinator's own entry, so one that lost stays out.
 
         A write of its own whose outcome was unknown may have taken the number, so it looks again.
         """

@@ -1,4 +1,4 @@
-"""From what machines reported to the cause of a failed attempt, and the machines at fault."""
+"""Works out the cause of a failed attempt, and the machines at fault, from their reports."""
 
 from collections import Counter
 from collections.abc import Callable, Sequence

@@ -79,7 +79,10 @@ class GivenTestimony:
         return seen.stamp % _MODULUS == _STORED and seen.stamp not in self._lately
 
     def examined(self, seen: Testimony) -> Testimony:
-        """If the ledger has lost its stamp, put it in a generation apart. Damage shows nothing."""
+        """Put a testimony in a generation apart, if the ledger has lost its stamp.
+
+        Damage shows nothing.
+        """
         with suppress(DamagedError):
             stamps = _load(Register(self._log, _Stamps))
             if stamps.should_hold(seen) and self._lacks(stamps, seen.stamp):

@@ -206,7 +206,10 @@ class Job:
             self.forget_limits()
 
     def wanted(self, slots: int) -> int:
-        """Without a rank count, spares are the slots that were left over at the best of times."""
+        """Count the ranks that the job wants.
+
+        Without a rank count, spares are the slots that were left over at the best of times.
+        """
         options = self.options
         return options.ranks or max(self.most_wanted, slots - options.spares, options.min_ranks)
 

@@ -180,7 +180,10 @@ class JobRunner:
         self._health.forget(self.key)
 
     def _watch_departures(self, job: Job, group: RankGroup) -> None:
-        """Only runs hand their ranks over. A request is finished, or started again."""
+        """Start watching for machines that leave.
+
+        Only runs hand their ranks over. A request is finished, or started again.
+        """
         self._departures = Departures(
             job,
             group,

@@ -341,7 +341,10 @@ class CoordinatorProcess:
                 self._tell_own_agent()
 
     def _tell_own_agent(self) -> None:
-        """It passes on to the leader which machines this standby hears."""
+        """Tell this node's agent which machines this standby hears.
+
+        It passes that on to the leader.
+        """
         silences = {name: clock.now() - at for name, at in self._heard_at.items()}
         for channel, said in self._agents.items():
             if said.name == self._settings.name:
@@ -438,7 +441,10 @@ class CoordinatorProcess:
                 self._roll_call.note_loss(name)
 
     async def _leave_out(self, hello: orders.Hello, channel: Channel[Any]) -> NoReturn:
-        """It stays connected, so that `cluster down` still ends it."""
+        """Leave out a node of another release.
+
+        It stays connected, so that `cluster down` still ends it.
+        """
         log.error(
             "%s is left out: it runs %s of qshard, and the leader %s. Use one release on all nodes",
             hello.name,

@@ -178,7 +178,7 @@ class Membership:
 
     @property
     def quiet_s(self) -> float:
-        """For how long nothing has happened that more changes are likely to follow."""
+        """The seconds since anything happened that more changes are likely to follow."""
         return clock.now() - self._unsettled_at
 
     @property
@@ -344,7 +344,7 @@ class Membership:
             self.evict(machine, "silent, and its neighbours have lost it too")
 
     def silence_at_peers_s(self, job: str, index: int) -> float:
-        """Since any rank got data from the machine that has this place in the job's roster."""
+        """Find the seconds since any rank got data from the machine at this index of the roster."""
         heard_at = self._heard_by_peers().get(job, [])
         return clock.now() - heard_at[index] if index < len(heard_at) else math.inf
 
@@ -365,7 +365,10 @@ class Membership:
 
     @property
     def is_lease_overdue(self) -> bool:
-        """This leader may have been paused or cut off."""
+        """Whether the lease was last renewed over `silence_s / 2` ago.
+
+        This leader may then have been paused or cut off.
+        """
         return clock.now() - self.lease_renewed_at > self._timeouts.silence_s / 2
 
     def _note_silent(self, machine: Machine) -> None:

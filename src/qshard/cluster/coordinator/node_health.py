@@ -221,7 +221,10 @@ class NodeHealth:
             self._search.job = ""
 
     def blame_job(self, job: str) -> bool:
-        """It has failed for good. If it did so on several machines, the fault is not theirs."""
+        """Acquit the machines of a job that has failed for good, if it did so on several.
+
+        If it did so on several machines, the fault is not theirs.
+        """
         return len(self._accused.get(job, ())) > 1 and self.acquit(job)
 
     def acquit(self, job: str) -> bool:
@@ -231,7 +234,7 @@ class NodeHealth:
         return bool(accused)
 
     def lift(self, name: str) -> None:
-        """On an operator's word that the machine is sound, its whole record is cleared."""
+        """Clear a machine's whole record, on an operator's word that it is sound."""
         self._clear_record(name)
         self._unexplained = []
         if self._search:

@@ -191,9 +191,10 @@ def _ratio(values: Floats, references: Floats) -> Floats:
 
 
 def median_of_others(values: Floats) -> Floats:
-    """For each value. Of two in the middle it takes the larger, which accuses fewer machines.
+    """Find the median of the other values, for each value.
 
-    NaN stands for an unknown value, and is the answer unless most are known.
+    Of two in the middle it takes the larger, which accuses fewer machines. NaN stands for an
+    unknown value, and is the answer unless most are known.
     """
     known = np.sort(values[~np.isnan(values)])
     if 2 * len(known) <= len(values) or len(known) < 2:

@@ -133,7 +133,7 @@ class RankGroup:
 
     @property
     def work_s(self) -> float:
-        """Since the request that was last waited for began."""
+        """The seconds since the request that was last waited for began."""
         return clock.now() - self._began_at
 
     @property
@@ -324,7 +324,10 @@ class RankGroup:
     def adopt(
         self, pids: dict[Machine, tuple[int, ...]], begun: Iterable[orders.BegunStep]
     ) -> None:
-        """In place of `launch`. The first requests must be the steps that were `begun`."""
+        """Take over running ranks, in place of `launch`.
+
+        The first requests must be the steps that were `begun`.
+        """
         self.pids, self._adopted = pids, deque(begun)
 
     def begin(self, request: Request, is_like_last: bool = True) -> Round:

@@ -135,7 +135,10 @@ class Reservation:
             self._allocator.update_soon()
 
     def _spare_bytes_for(self, job: Job, placed: Placed) -> int:
-        """With more than a checkpoint had, the placement would not fit that checkpoint."""
+        """Choose each rank's spare memory.
+
+        With more than a checkpoint had, the placement would not fit that checkpoint.
+        """
         most = job.checkpoint.spare_bytes if job.checkpoint else placed.useful_spare_bytes
         return min(most, granted_spare_bytes(self.claim.free_bytes))
 
@@ -157,7 +160,10 @@ class Reservation:
             await job.enter("queued")
 
     async def pause(self, job: Job, seconds: float) -> None:
-        """Between two attempts. A run that keeps failing never ends a step, so it yields now."""
+        """Wait between two attempts.
+
+        A run that keeps failing never ends a step, so it yields now.
+        """
         until = clock.now() + seconds
         if self.claim.must == "vacate":
             await self.make_room(job)
@@ -178,7 +184,10 @@ class Reservation:
         self._allocator.update_soon()
 
     def leave_queue(self) -> None:
-        """After a refusal it is news again if the job only waits for others."""
+        """Withdraw the claim after a refusal.
+
+        It is then news again if the job only waits for others.
+        """
         self.give_up()
         self._is_queued = False
 

@@ -44,7 +44,10 @@ class RunChanges:
         self._surveyor = runs.surveyor
 
     async def require_room(self, call: calls.Submit) -> None:
-        """Before `submit`. It may wait long, and must end if the client leaves."""
+        """Refuse a submission whose plan would not fit.
+
+        Call this before `submit`. It may wait long, and must end if the client leaves.
+        """
         if call.new_plan and not self._context.is_private:  # A private client has checked.
             await self._require_room_for(call, call.new_plan[1])
         elif not (call.new_plan or call.creation.plan) and (plan := await self._resized(call)):
@@ -119,7 +122,10 @@ class RunChanges:
         return None
 
     async def _require_room_for(self, call: calls.Submit, plan: bytes) -> None:
-        """Before the plan or the options are replaced, since a refusal must change nothing."""
+        """Raise unless the plan fits.
+
+        Call this before the plan or the options are replaced, since a refusal must change nothing.
+        """
         run = await self._runs.existing(RunView, call.run)
         if not has_receipt(await asyncio.to_thread(run.receipts), call.request):
             goal = goal_for(run.entry, call.goal, self._context.is_private)
@@ -213,7 +219,7 @@ class RunChanges:
             raise NotYetError("the ledger has not recorded that the run is stopped")
 
     async def _with_room(self, name: str, write: Callable[[], Awaitable[None]]) -> None:
-        """On a full disk, write again in the room of the lease's and the run's older copies.
+        """Write, and on a full disk retry in the room of the lease's and the run's older copies.
 
         Otherwise a run could not be stopped, and so not be deleted to make room.
         """
@@ -296,7 +302,7 @@ class RunChanges:
         await asyncio.to_thread(self._runs.log_of(ref.name).drop_copies, of_objects=True)
 
     async def keep_removing_deleted(self) -> None:
-        """From the disks of machines that missed a deletion, or the replacement of a state."""
+        """Keep removing files from machines that missed a deletion or a state's replacement."""
         await self._context.store.keep_removing(self._retentions_of)
 
     def _retentions_of(self, name: str) -> list[Retention]:
@@ -324,6 +330,9 @@ def _shared_options(job: RunJob, later: JobOptions) -> JobOptions:
 
 
 def _require_not_ending(job: Job | None) -> None:
-    """Its end is decided, so a request must wait, and then act on the run at rest."""
+    """Raise `NotYetError` if the job is ending.
+
+    Its end is decided, so a request must wait, and then act on the run at rest.
+    """
     if job and job.is_ending:
         raise NotYetError(f"{job.run} is still ending")

@@ -334,7 +334,7 @@ class RunJob(Job):
             await self._write(lambda *_: None)
 
     def take_notices(self, old: "RunJob") -> None:
-        """Those that the job which this one replaces has announced, and not recorded."""
+        """Take over the notices that the replaced job has announced, and not recorded."""
         self._unrecorded |= old._unrecorded
 
     async def record_notices(self) -> None:

@@ -107,7 +107,7 @@ class RunQuestions:
             call = replace(call, after_step=job.step)
 
     async def _was_resumed(self, run: RunRef) -> bool:
-        """For a run that had no job, and was then read as unfinished."""
+        """Whether a run that had no job, and was then read as unfinished, was resumed meanwhile."""
         async with self._scheduler.changing(run.name):
             if self._runs.job_of(run.name, run.identity):
                 return True
@@ -115,7 +115,10 @@ class RunQuestions:
             return not records.is_unfinished(view.entry)
 
     async def verify(self, run: RunRef) -> Verdict:
-        """In a thread of its own, since it waits for the nodes' disks. It ends with the call."""
+        """Verify a run in a thread of its own, since that waits for the nodes' disks.
+
+        It ends with the call.
+        """
         loop, thread = asyncio.get_running_loop(), ThreadPoolExecutor(1)
 
         async def check(state: StoredState) -> list[str]:

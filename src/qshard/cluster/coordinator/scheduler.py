@@ -80,7 +80,7 @@ class Scheduler:
 
     @property
     def jobs(self) -> list[Job]:
-        """By priority, and then in the order of submission."""
+        """The jobs by priority, and then in the order of submission."""
         jobs = {runner.reservation.claim: job for job, runner in self.runners.items()}
         return [jobs[claim] for claim in in_order(jobs)]
 

@@ -193,7 +193,7 @@ class ShardStore:
         return round_
 
     async def _fail_hung_disks(self, reading: Round, is_watched: bool) -> None:
-        """Those that neither read a block nor list their folder for a while."""
+        """Fail the machines whose disks neither read a block nor list their folder for a while."""
         timeouts = self._timeouts
         while is_watched and not await reading.wait(timeouts.silence_s):
             listing, idle = self._list_runs(reading.awaited), set(reading.awaited)

@@ -38,8 +38,10 @@ log = logging.getLogger(__name__)
 
 
 class Challenge(Struct, frozen=True, tag=True):
-    """From one coordinator to another: read this object. The answer is whether it is there,
-    or the reason why the ledger that has it is not the cluster's.
+    """One coordinator's request that another read this object.
+
+    The answer is whether it is there, or the reason why the ledger that has it is not the
+    cluster's.
     """
 
     name: str
@@ -120,7 +122,7 @@ class SharingProof:
                 channel.post(await asyncio.to_thread(self._claim, challenge.newcomer) or False)
 
     async def challenge_others(self) -> None:
-        """Once each, leaving out those that have passed."""
+        """Challenge each other coordinator once, unless it has passed."""
         await asyncio.gather(
             *(self._challenge(i) for i in self._others if not self._answers.get(i))
         )
@@ -158,7 +160,10 @@ class SharingProof:
         return bool(self._is_folder or self._etcd) and not self._mark()
 
     def _heed_objections(self) -> None:
-        """They outlast their coordinators, but not the ledger that they were made to."""
+        """Raise if this ledger was objected to.
+
+        Objections outlast their coordinators, but not the ledger that they were made to.
+        """
         for rejected, objection in list(self._objections.values()):
             if rejected == self._ledger.fingerprint():
                 raise UnsharedLedgerError(
@@ -167,7 +172,10 @@ class SharingProof:
                 )
 
     def _require_mount(self) -> None:
-        """If all coordinators are new, only the file tells a missing disk from a first start."""
+        """Refuse a ledger folder whose disk is not mounted.
+
+        If all coordinators are new, only the file tells a missing disk from a first start.
+        """
         if not ((choice := self._cluster.shared_directory) and choice.mount):
             return
         folder, mount = Path(choice.path).resolve(), Path(choice.mount)
@@ -272,7 +280,7 @@ class SharingProof:
                 await asyncio.to_thread(self._note, other, answer)
 
     def _store_challenge(self, name: str) -> tuple[Challenge, str]:
-        """Also returns the fingerprint of the ledger that it is in."""
+        """Store a challenge, and return it with the fingerprint of the ledger that it is in."""
         fingerprint = self._ledger.fingerprint()
         self._objects.put(name, b"")
         return Challenge(name, self._index if self._is_new() else None), fingerprint

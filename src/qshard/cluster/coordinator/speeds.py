@@ -29,7 +29,10 @@ class ClusterSpeeds:
         self._election = election
 
     def for_sizing(self, job: Job) -> Speeds | None:
-        """Until they are known, a job starts on all machines that could help, to measure them."""
+        """Give the speeds by which a job is sized.
+
+        Until they are known, a job starts on all machines that could help, to measure them.
+        """
         if saved := job.checkpoint:
             return codec.decode(saved.speeds, Speeds) if saved.speeds else None
         if job.chooses_ranks and self._are_unknown(job):

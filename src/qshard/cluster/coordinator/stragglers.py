@@ -65,7 +65,7 @@ class Straggler(NamedTuple):
         return f"its {self.part} is {self.slowness:.1f} times slower than the others'"
 
     def lost_s(self, within_s: float = math.inf) -> float:
-        """Of the latest seconds."""
+        """Compute how many of the latest seconds the delay has cost."""
         return self.delay * min(self.slow_for_s, within_s)
 
     def is_proven(self, healthy_step_s: float, caution: float) -> bool:
@@ -91,7 +91,10 @@ class Replacement(NamedTuple):
         ranks_left: float,
         launch_s: float,
     ) -> "Replacement":
-        """Of the first `count`. `ranks_left` is the share of the ranks that others could run."""
+        """Forecast a replacement of the first `count` machines.
+
+        `ranks_left` is the share of the ranks that others could run.
+        """
         after_s = healthy_s / (1 - max(delays[count:], default=0.0))
         if ranks_left < 1:
             after_s *= _COST_OF_UNEVEN_RANKS / ranks_left if ranks_left else math.inf
@@ -111,7 +114,7 @@ class Replacement(NamedTuple):
 
 
 class _Spell:
-    """For each part of each machine, the samples since it turned as slow as `evidence` asks."""
+    """The samples of each part of each machine, since it turned as slow as `evidence` asks."""
 
     def __init__(self, evidence: _Evidence, machines: int) -> None:
         self.evidence, self.least = evidence, _TOLERANCE * math.sqrt(evidence.slowness)
@@ -208,7 +211,7 @@ class StragglerDetector:
         return _DEVIATION_PER_CHANGE * float(median_low(known.tolist() or [0.0]))
 
     def _ordinary_limit(self) -> Floats:
-        """For each part, the slowness up to which a machine is only the tail of the spread."""
+        """Find for each part the slowness up to which a machine is only the tail of the spread."""
         limits = np.ones((2, 1))
         for part, (means, counts) in enumerate(zip(self._means, self._counts, strict=True)):
             if len(known := means[counts > 0]) >= _FEWEST_FOR_A_SPREAD:

@@ -49,7 +49,7 @@ class Surveyor:
 
     @contextmanager
     def showing_as_queued(self, run: str) -> Iterator[None]:
-        """Between a submission's write and its job's start, the run would look stopped."""
+        """Show a run as queued, not stopped, between a submission's write and its job's start."""
         self._submitted.add(run)
         try:
             yield

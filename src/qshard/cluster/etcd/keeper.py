@@ -67,7 +67,7 @@ class FolderKeeper:
         self.proposal, self._founding, self.waiting = None, None, ""
 
     async def return_runs(self, mine: Iterable[Folder], record: GenerationRecord) -> None:
-        """Before the member joins, give the ledger what it lacks of this node's folders.
+        """Give the ledger what it lacks of this node's folders, before the member joins.
 
         Each gets one try, and nothing is recorded. `keep` repeats it, and reports any failure.
         """
@@ -79,7 +79,7 @@ class FolderKeeper:
                     await asyncio.to_thread(attempt.add_runs_of, folder, is_covered)
 
     async def keep(self, disk: MemberDisk, auditor: Auditor) -> NoReturn:
-        """While the member runs on `disk`, import its sealed folders, and then give them up."""
+        """Import the sealed folders and then give them up, while the member runs on `disk`."""
         pause_s, record, noted_at = _LOOK_S, None, 0.0
         while True:
             await asyncio.sleep(pause_s)
@@ -151,7 +151,7 @@ class FolderKeeper:
                     statuses = await self._statuses()
 
     async def _import_late(self, record: GenerationRecord) -> None:
-        """Of the serving members that hold a generation's folders, the first imports them."""
+        """Import a generation's folders, if this is the first serving member that holds them."""
         if not sources.uncovered(await asyncio.to_thread(self.sealed.listed), record):
             return
         statuses = await self._statuses()

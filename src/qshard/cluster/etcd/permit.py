@@ -50,7 +50,7 @@ class Permit:
 
 
 class SpokenPermit(Permit):
-    """That of `cluster found`, which needs no file."""
+    """The permit of `cluster found`, which needs no file."""
 
     def is_given(self) -> bool:
         return True

@@ -104,7 +104,7 @@ class EtcdProcess(subprocess.Popen[bytes]):
             raise
 
     def last_error(self) -> str:
-        """In etcd's own words, once it has exited."""
+        """Say in etcd's own words why it has exited."""
         self._reader.join(1.0)
         line = self._fatal_line or self._last_line
         with suppress(ValueError, KeyError, TypeError):

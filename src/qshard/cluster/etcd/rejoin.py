@@ -1,4 +1,6 @@
-"""When a stopped member may start, and as whom. Pure functions of what the members report.
+"""Decides when a stopped member may start, and as whom, from what the members report.
+
+Pure functions of what the members report.
 
 Raft is safe only if no voter has forgotten anything, and nothing on a disk need show that it is
 old. So a member runs on its old files only beside a quorum that does not need it. Without one,

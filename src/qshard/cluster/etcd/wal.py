@@ -50,7 +50,7 @@ class WriteAheadLog:
         """Why the disk gave no more when it was last read."""
 
     def high_water(self) -> HighWaterMark:
-        """Of the last entry or snapshot that etcd would load."""
+        """Read the term and index of the last entry or snapshot that etcd would load."""
         with self._lock:
             try:
                 with suppress(FileNotFoundError):

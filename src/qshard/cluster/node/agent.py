@@ -279,7 +279,7 @@ class Agent:
         return False
 
     async def _end_node(self, told_by: Coordinator) -> None:
-        """This node's own coordinator may be the only one that hears some other, so it goes first.
+        """End the node, beginning with its own coordinator, which may alone hear some other.
 
         It then gives this agent the order too.
         """
@@ -485,7 +485,10 @@ class Agent:
             self._tell_standbys()
 
     async def _call_silent_leader(self) -> None:
-        """After an outage TCP waits as long again before it resends. A new connection need not."""
+        """Dial a silent leader anew.
+
+        After an outage TCP waits as long again before it resends. A new connection need not.
+        """
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             leader, coordinator = self._leader, self._leading

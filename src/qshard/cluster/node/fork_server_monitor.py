@@ -69,7 +69,7 @@ class ForkServerMonitor:
 
     @property
     def kept_ranks(self) -> dict[str, orders.KeptRanks]:
-        """Of the jobs that a new leader could go on with."""
+        """The ranks of the jobs that a new leader could go on with."""
         return {job: kept for job, each in self._jobs.items() if (kept := each.kept_ranks)}
 
     @property
@@ -96,13 +96,13 @@ class ForkServerMonitor:
         return max((each.own_work_before(moment) for each in self._jobs.values()), default=0.0)
 
     def shared_work_before(self, moment: float, machine: str) -> float:
-        """Of the training steps that have ranks on that machine too."""
+        """Find the most seconds of work in a training step that has ranks on that machine too."""
         rosters = {job: kept.roster for job, kept in self.kept_ranks.items() if kept.roster}
         jobs = (job for job, roster in rosters.items() if machine in roster.counts)
         return max((self._jobs[job].work_before(moment) for job in jobs), default=0.0)
 
     def request_work_before(self, moment: float) -> float:
-        """Of the jobs that are at work on something that no new leader could adopt."""
+        """Find the most seconds of work in a request that no new leader could adopt."""
         jobs = (each for each in self._jobs.values() if each.is_working and not each.kept_ranks)
         return max((each.work_before(moment) for each in jobs), default=0.0)
 
@@ -232,7 +232,10 @@ class ForkServerMonitor:
             await monitor.memory_is_back.wait()
 
     def _share_cores(self) -> None:
-        """Among the jobs that are at work, by their ranks. One that is alone has them all."""
+        """Share the cores among the jobs that are at work, by their ranks.
+
+        One that is alone has them all.
+        """
         working = sum(each.ranks for each in self._jobs.values() if each.is_working)
         for monitor in self._jobs.values():
             ranks = working + (0 if monitor.is_working else monitor.ranks)

@@ -130,7 +130,7 @@ def choose_seat(
 
 
 def _unclaimed(cluster: ClusterFile, data_folder: Path) -> list[int]:
-    """This machine's coordinators, but for those whose members' files another node has."""
+    """List this machine's coordinators, but for those whose members' files another node has."""
     local = [index for index, each in enumerate(cluster.coordinators) if is_local(each.host)]
     members = data_folder.glob(f"*/{MEMBER_FOLDER}") if local else ()
     for folder in (member.parent for member in members):
@@ -182,7 +182,7 @@ def _mark_of(process: psutil.Process) -> str:
 
 
 def _has_open(process: psutil.Process, path: Path) -> bool:
-    """By name, since a hard link in a backup is the same file."""
+    """Whether the process has this name open. A hard link in a backup would be the same file."""
     wanted = str(path.resolve())
     for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
         with suppress(FileNotFoundError):

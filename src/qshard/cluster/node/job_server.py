@@ -287,7 +287,10 @@ class JobServer:
 
 
 def _probe(rank: int, address: Address, timeout_s: float) -> None:
-    """Between epochs the network is idle, so a cut shows much sooner than during a step."""
+    """Raise if the link to a rank is still cut.
+
+    Between epochs the network is idle, so a cut shows much sooner than during a step.
+    """
     try:
         socket.create_connection((address.host, address.port), timeout_s).close()
     except OSError as error:

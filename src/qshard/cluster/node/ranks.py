@@ -82,7 +82,7 @@ class LocalRanks:
         return None if last == self._next_plan else self._send(order)
 
     def relaunch(self, order: orders.Launch) -> orders.Failed | None:
-        """On the plan that they have prepared."""
+        """Launch the ranks again on the plan that they have prepared."""
         self._has_worked = False
         return self._send(order)
 

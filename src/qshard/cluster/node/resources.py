@@ -68,7 +68,7 @@ def kills_for_memory(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP) -> i
 
 
 def _groups(controller: str, root: Path, membership: Path) -> Iterator[Path]:
-    """This process's cgroup and its ancestors. In a container only the top one may exist."""
+    """List this process's cgroup and its ancestors. In a container only the top one may exist."""
     for line in membership.read_text().splitlines():
         _, controllers, name = line.split(":", 2)
         if controller in controllers.split(","):

@@ -80,7 +80,7 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
 
     @contextmanager
     def held_shard_folder(self, run: str, inode: int | None) -> Iterator[Path]:
-        """To write or remove in."""
+        """Hold a run's shard folder, to write or remove files in it."""
         if inode is None:
             yield self.shard_folder(run)
             return

@@ -72,7 +72,7 @@ class Creation(Struct, frozen=True, eq=False):
 
 
 class _ClientMessage(Struct, frozen=True, eq=False, tag=True):
-    """Its class name is its tag on the wire."""
+    """A message between a client and the leader. Its class name is its tag on the wire."""
 
 
 class Describe(_ClientMessage, frozen=True):
@@ -141,7 +141,10 @@ class Identified(_ClientMessage, frozen=True):
 
 
 class Stop(_ClientMessage, frozen=True):
-    """Like `Delete`, it succeeds and changes nothing if another run has taken the name."""
+    """Stops a run.
+
+    Like `Delete`, it succeeds and changes nothing if another run has taken the name.
+    """
 
     run: RunRef
     request: str = field(default_factory=new_token)
@@ -206,7 +209,10 @@ class Propose(_ClientMessage, frozen=True):
 
 
 class Answers(_ClientMessage, frozen=True):
-    """Those of a step and of some after it. The ledger may have had other points than proposed."""
+    """The answers of a step and of some after it.
+
+    The ledger may have had other points than proposed.
+    """
 
     run: RunRef
     rows: tuple[StoredAnswer, ...]

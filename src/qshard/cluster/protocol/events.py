@@ -150,7 +150,7 @@ class Verdict(Struct, frozen=True, tag=True):
 
 
 class Result(Struct, frozen=True, eq=False, tag=True):
-    """Of one `Evaluate` or `Prepare`."""
+    """The result of one `Evaluate` or `Prepare`."""
 
     outcome: Outcome
     seconds: float

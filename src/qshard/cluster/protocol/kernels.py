@@ -10,7 +10,10 @@ HURRY = b"!"
 
 
 class KernelRequest(Struct, frozen=True, tag=True):
-    """From a machine that lacks compiled kernels. The leader names peers, and those send files."""
+    """The request of a machine that lacks compiled kernels.
+
+    The leader names peers, and those send files.
+    """
 
     fingerprint: str
 
@@ -34,6 +37,6 @@ class KernelsSent(Struct, frozen=True, tag=True):
 
 
 class KernelsLoaded(Struct, frozen=True, tag=True):
-    """From the fork server to its agent: other machines may be given these."""
+    """The fork server's word to its agent that other machines may be given these files."""
 
     files: CodeSet

@@ -48,7 +48,7 @@ FileTrouble: TypeAlias = Literal["", "full", "unreachable"]
 
 
 class _NodeMessage(Struct, frozen=True, eq=False, tag=True):
-    """Its class name is its tag on the wire."""
+    """A message between the processes of a cluster. Its class name is its tag on the wire."""
 
 
 class _JobMessage(_NodeMessage, frozen=True, kw_only=True):
@@ -89,7 +89,7 @@ class KeepAlive(_NodeMessage, frozen=True):
 
 
 class Cadence(_NodeMessage, frozen=True):
-    """From a leader: send only every second heartbeat, since it has very many machines, or all."""
+    """A leader's order to send all heartbeats, or with very many machines every second one."""
 
     is_halved: bool
 
@@ -282,7 +282,10 @@ class Halt(_JobMessage, frozen=True):
 
 
 class NextPlan(_NodeMessage, frozen=True):
-    """From a job server to ranks that it has kept: build these tables. A `Launch` may follow."""
+    """A job server's order that the ranks which it has kept build these tables.
+
+    A `Launch` may follow.
+    """
 
     plan: bytes
     placement: bytes
@@ -294,7 +297,7 @@ class Release(_JobMessage, frozen=True):
 
 
 class LimitThreads(_JobMessage, frozen=True):
-    """From an agent to a job server: each rank's share of the cores, beside the other jobs."""
+    """An agent's word to a job server on each rank's share of the cores, beside the other jobs."""
 
     threads: int
 
@@ -317,7 +320,7 @@ class Content(_NodeMessage, frozen=True):
 
 
 class Forked(_NodeMessage, frozen=True):
-    """From the fork server to its agent: a job server is running."""
+    """The fork server's word to its agent that a job server is running."""
 
     pid: int
 
@@ -402,7 +405,7 @@ class Shutdown(_NodeMessage, frozen=True):
 
 
 class Stay(_NodeMessage, frozen=True):
-    """If the node has notice, its ledger or its files are needed for a moment longer."""
+    """Asks a node that has notice to stay a moment longer, for its ledger or its files."""
 
 
 class NoteDrain(_NodeMessage, frozen=True):
@@ -412,7 +415,7 @@ class NoteDrain(_NodeMessage, frozen=True):
 
 
 class Leaving(_NodeMessage, frozen=True):
-    """From an agent: its node ends, so nobody need wait for it to come back."""
+    """An agent's word that its node ends, so nobody need wait for it to come back."""
 
 
 class JobActivity(_NodeMessage, frozen=True):
@@ -433,7 +436,10 @@ class JobActivity(_NodeMessage, frozen=True):
 
 
 class Compiling(_NodeMessage, frozen=True):
-    """From a fork server or a job server to its agent. It holds until the next message."""
+    """A fork server's or job server's word to its agent that it is compiling.
+
+    It holds until the next message.
+    """
 
 
 class Heartbeat(_NodeMessage, frozen=True):

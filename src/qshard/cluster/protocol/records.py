@@ -1,4 +1,4 @@
-"""From what a run's log holds to what a client is told. A local client reads it for itself."""
+"""Turns what a run's log holds into what a client is told. A local client reads it for itself."""
 
 import time
 from collections.abc import Callable, Iterable, Iterator

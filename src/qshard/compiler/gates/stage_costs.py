@@ -22,7 +22,7 @@ _GATES_A_PASS = 60
 
 
 def sweep_cost(circuit: FramedCircuit) -> float:
-    """In units of a remap that sends everything.
+    """Price a sweep, in units of a remap that sends everything.
 
     Remaps count by their busiest link. Gates that run on less than a whole shard are a saving.
     """
@@ -52,7 +52,7 @@ def sweep_cost(circuit: FramedCircuit) -> float:
 
 
 def _overhead_nanoseconds(swapped_bits: int, shard_bits: int) -> float:
-    """Of one remap in each sweep, however little it sends, for each double of a shard."""
+    """Price one remap in each sweep, however little it sends, for each double of a shard."""
     peers = min((1 << swapped_bits) - 1, _MOST_PEERS)
     waits = 2 * (PLANNED.hop_nanoseconds + peers * PLANNED.message_nanoseconds)
     return _VECTORS * _TRIPS_A_REMAP * PLANNED_RATES["moves"] + waits / (1 << shard_bits)

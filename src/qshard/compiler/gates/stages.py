@@ -74,7 +74,7 @@ def plan_stages(
 
 
 def stages_with_opening(operations: Sequence[Operation], shape: Shape) -> tuple[Stage, ...]:
-    """For the full vector: stages of which the first only leaves a few qubits unflipped, or none.
+    """Find stages for the full vector, of which the first leaves a few qubits unflipped, or none.
 
     Those are its `global_mask`. Its remaps are nearly free once `spreading.spread` has cut it up.
     """

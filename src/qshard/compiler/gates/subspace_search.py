@@ -130,7 +130,7 @@ def commute(table: Ints, one: int, other: int) -> bool:
 
 @compiled
 def depths_behind(table: Ints, counts: Ints) -> Ints:
-    """For each gate, the largest sum of `counts` over a chain of gates that must run before it."""
+    """Find for each gate the largest sum of `counts` over a chain of gates that must precede it."""
     depths = np.zeros(len(table), np.int64)
     for gate in range(len(table)):
         for earlier in range(gate - 1, -1, -1):

@@ -1,4 +1,4 @@
-"""From a Pauli sum to the passes that apply it."""
+"""Turns a Pauli sum into the passes that apply it."""
 
 from collections.abc import Iterator, Sequence
 from itertools import groupby
@@ -272,7 +272,7 @@ def _molecular_passes(shares: list[_Share], shape: Shape) -> Iterator[_Applying]
 
 
 def _runs(share: _Share, shape: Shape) -> list[_Run]:
-    """At each stop, the passes through rotated bases come before the tiles."""
+    """List the runs of passes, with those through rotated bases before the tiles at each stop."""
     if not share.rotated:
         return list(_tile_runs(share, shape))
     stops, plain = [stop for stop, _ in share.rotated], tuple(units((1 << shape.axes) - 1))

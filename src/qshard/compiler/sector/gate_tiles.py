@@ -71,7 +71,7 @@ class TileLimits(NamedTuple):
         return exchanged if transposed else self
 
     def rules(self, global_mask: int, previous: int) -> list[SubsetRules]:
-        """For a stage, after a tile with the column axes `previous`."""
+        """List the rules for a stage's next tile, after one with the column axes `previous`."""
         local = (self.row_axes | self.column_axes) & ~global_mask
         if self.in_place:
             short = SubsetRules(self.most_columns, local, self.column_axes, may_grow=True)

@@ -190,7 +190,7 @@ def sign_passes(exchanged: Sequence[int], shape: Shape, top: int) -> tuple[Secto
 def ending_with(
     forward: Sequence[SectorSweepPass], global_axes: int
 ) -> tuple[SectorSweepPass, ...]:
-    """Its last stage takes these global axes if it can, which saves the remap to them."""
+    """Give the last stage these global axes if it can take them, which saves the remap to them."""
     ends = (k for k, each in enumerate(forward, 1) if each.global_axes != forward[-1].global_axes)
     start = max(ends, default=0)
     is_allowed = all(each.allows_global(global_axes) for each in forward[start:])
@@ -326,7 +326,10 @@ def _for_search(rotation: RealRotation, number: int, shape: Shape) -> Rotation:
 def _real_rotations(
     operations: Sequence[PhasedOperation], circuit: LoweredCircuit, shape: Shape
 ) -> tuple[list[RealRotation], Superposition | None]:
-    """In order. Z and CZ are commuted to the start, where they are signs of its basis states."""
+    """List the operations as real rotations, in order.
+
+    Z and CZ are commuted to the start, where they are signs of its basis states.
+    """
     frame = PauliFrame(shape.axes)
     backwards = [
         frame.conjugate(rotation if axis < 0 else PhasedRotation(**asdict(rotation), axis=axis))
@@ -389,9 +392,10 @@ def _reordering_tiles(passes: _Orders, limits: TileLimits) -> Iterator[SectorSwe
 
 
 def _reordering_lowest(passes: _Orders, limits: TileLimits) -> Iterator[SectorSweepPass]:
-    """With labels, reordering the columns above a spectator would move a block to other places.
+    """Set each pass's lowest columns.
 
-    So the run of lowest columns shrinks from pass to pass, until a shuffle renews it.
+    With labels, reordering the columns above a spectator would move a block to other places. So the
+    run of lowest columns shrinks from pass to pass, until a shuffle renews it.
     """
     lowest: tuple[int, ...] = ()
     for each, order in passes:

@@ -150,7 +150,7 @@ def _idle_axes(gates: GatePlan, shape: Shape) -> int:
 
 
 def _flips(gates: GatePlan, problem: Problem) -> Iterator[int]:
-    """Of the circuit's start and rotations, and of those that may be added to it."""
+    """List the flips of the circuit's start and rotations, and of those that may be added to it."""
     yield from gates.start.flips if gates.start else ()
     yield from sorted(gates.product.flips) if gates.product else ()
     yield from problem.space.flips if problem.space else ()

@@ -87,7 +87,10 @@ def _shape_of(axes: int, initial: int, shape: Shape) -> Shape:
 
 
 def _pays(sides: Sequence[FactorGates], shape: Shape) -> bool:
-    """Without a product, one side's gates would run first and cost next to nothing."""
+    """Whether a product start saves time.
+
+    Without a product, one side's gates would run first and cost next to nothing.
+    """
     turns = [sum(_turns(side)) for side in sides]
     saved = min(turns) * (PLANNED_RATES["sector shears"] + PLANNED_RATES["sector adjoint shears"])
     doubles = sum(own * side.shape.stored_doubles for own, side in zip(turns, sides, strict=True))

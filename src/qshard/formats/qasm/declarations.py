@@ -63,7 +63,10 @@ class DeclarationReader:
         self._scopes.declare(name, QubitName(qubits))
 
     def _classical_alias(self, name: str) -> None:
-        """It may be written to. Which bits that changes is not followed, so all become unknown."""
+        """Declare an alias of classical bits, which may be written to.
+
+        Which bits that changes is not followed, so all become unknown.
+        """
         tokens, aliased = self._tokens, list[Variable]()
         while True:
             if not isinstance(part := self._scopes.find(tokens.name()), Variable):

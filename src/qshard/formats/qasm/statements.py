@@ -105,7 +105,7 @@ def _parse(text: str, name: str, folder: Path | None) -> Circuit:
 
 
 def _line_of(text: str, name: str, folder: Path | None, position: int, gate: Gate) -> str | None:
-    """It reads the text again up to that gate, so lines cost nothing until one is asked for."""
+    """Find a gate's line by reading the text again, so lines cost nothing until asked for."""
     program = ProgramReader(SourceFile(text, name), folder, specified_phases=True, stop=position)
     with suppress(InputError):
         program.read()
@@ -136,7 +136,10 @@ class ProgramReader:
         specified_phases: bool,
         stop: float = math.inf,
     ) -> None:
-        """With `stop`, reading ends in an error once the gate at that position is known."""
+        """Prepare to read a program.
+
+        With `stop`, reading ends in an error once the gate at that position is known.
+        """
         self._stop = stop
         self.tokens, self.scopes = Tokens(source), Scopes()
         self.inliner = Inliner(specified_phases)
@@ -344,7 +347,7 @@ class ProgramReader:
         self.gates.definitions[name] = GateDefinition.of(len(angles), len(qubits), body)
 
     def _delay(self) -> None:
-        """Without noise, waiting changes nothing."""
+        """Skip a delay, since without noise waiting changes nothing."""
         self.tokens.skip_brackets("(" if self.tokens.peek() == "(" else "[")
         self.registers.qubit_operands()
 

@@ -55,7 +55,7 @@ class DealtRound(NamedTuple):
 
     @property
     def column_rounds(self) -> int:
-        """In so many rounds a team borrows all columns of a spread block, for each basis."""
+        """The rounds, for each basis, in which a team borrows a spread block's columns."""
         return -(-int(self.borrowed.max()) // SPREAD_ROUND_DOUBLES)
 
 

@@ -41,7 +41,10 @@ def _tile_work(each: TilePass, site: Site) -> WorkCounts:
 
 
 def _live_doubles(each: TilePass, site: Site) -> Floats:
-    """By rank. Where a global axis is not reached yet, some ranks have all the work."""
+    """Count the doubles that each rank works on.
+
+    Where a global axis is not reached yet, some ranks have all the work.
+    """
     if not each.live:
         return site.holdings.doubles
     coordinates = Basis(each.source).coordinates

@@ -28,7 +28,7 @@ P = TypeVar("P", bound=Pass)
 
 
 class MatrixTable(NamedTuple):
-    """Of a sector, with an entry for each matrix of each shard."""
+    """A sector's table, with an entry for each matrix of each shard."""
 
     owners: Ints
     prefixes: Ints

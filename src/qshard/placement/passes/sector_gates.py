@@ -87,7 +87,10 @@ def _work(each: SectorGatePass, site: Site) -> WorkCounts:
 
 
 def _idle_lanes(each: SectorGatePass, holdings: Holdings) -> float:
-    """By what factor labels add to the work. Each further class leaves half a vector empty."""
+    """Estimate the factor by which labels add to the work.
+
+    Each further class leaves half a vector empty.
+    """
     stored = holdings.stored
     spectators = stored.row_bits + stored.column_bits - each.tile.bit_count()
     classes = (order_of(stored.labels) - 1) * _CLASSES_A_SPECTATOR * spectators
@@ -152,7 +155,7 @@ def _sent_directly(each: SectorDirectPass, site: Site, routes: Routes) -> Iterat
 
 
 def _direct_scratch(each: SectorDirectPass, setting: PassSetting) -> int:
-    """At most, for a gate that changes all of a shard: two rounds, on each of two teams."""
+    """Bound the scratch of a gate that changes all of a shard: two rounds, on each of two teams."""
     ownership, vectors = setting.ownership, setting.phase.vectors
     return 4 * vectors * ownership.most_doubles // direct_rounds(ownership, vectors)
 

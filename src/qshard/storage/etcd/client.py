@@ -24,7 +24,10 @@ _OVER_QUOTA = "database space exceeded"
 
 
 class EtcdClient:
-    """For any number of threads. It asks members in one order until one of them fails."""
+    """A client of etcd for any number of threads.
+
+    It asks members in one order until one of them fails.
+    """
 
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext, timeout_s: float) -> None:
         self.endpoints = tuple(endpoints)

@@ -89,7 +89,7 @@ class GenerationRecord(Struct, frozen=True):
         return replace(self, imported=self.imported | further)
 
     def lacking(self, *generations: str) -> GenerationRecord:
-        """This record, with these generations among the `incomplete`."""
+        """Add these generations to the `incomplete` ones."""
         others = {*self.incomplete, *generations} - {self.generation}
         return replace(self, incomplete=tuple(sorted(others)))
 

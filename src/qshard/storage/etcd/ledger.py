@@ -198,7 +198,7 @@ class EtcdLog:
         self._remove([{"key": log._next_key}, keys_under(log._root)])
 
     def discard_shards(self, identities: tuple[str, ...]) -> None:
-        """Only a folder can have any."""
+        """Do nothing, since only a folder can have shards."""
 
     def locate(self, item: int | str) -> str:
         if isinstance(item, int):
@@ -232,7 +232,7 @@ class EtcdLog:
         return f"{self._root}/parts{key.removeprefix(self._root)}"
 
     def _part_key(self, key: str, data_hash: bytes, part: int) -> str:
-        """With the hash, so that rivals for one key do not overwrite each other's parts."""
+        """Name a part with the hash, so that rivals for one key do not overwrite each other."""
         return f"{self._parts_of(key)}/{data_hash.hex()}/{part}"
 
     def _write_parts(self, key: str, data: bytes) -> bytes:

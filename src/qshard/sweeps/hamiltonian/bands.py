@@ -85,7 +85,10 @@ class BandSweep:
         return calls
 
     def _steps(self, order: SideOrder, rows: Ints, has_lam: bool) -> Iterator[PanelStep]:
-        """With two vectors, a visit's energy is the change of their overlap."""
+        """List a panel's steps.
+
+        With two vectors, a visit's energy is the change of their overlap.
+        """
         own, columns = self._pass, strings_of(order).sorted
         width, finds_lam = len(columns), has_lam and not own.overwrites
         if own.sorts:

@@ -91,7 +91,10 @@ class TurnSweep:
             yield _RowSegment(rows[start:end], before, after), chosen
 
     def _steps(self, segment: _RowSegment, columns: Ints, has_lam: bool) -> Iterator[PanelStep]:
-        """Without terms, one vector goes after the other, through the same panel."""
+        """List a segment's steps.
+
+        Without terms, one vector goes after the other, through the same panel.
+        """
         vectors = (at.PSI, at.LAM)[: 1 + has_lam]
         for together in [vectors] if self._pass.has_terms else [(vector,) for vector in vectors]:
             steps = list(self._through_panels(together, segment, columns))

@@ -28,7 +28,7 @@ class Cores(NamedTuple):
 
     @property
     def anchors(self) -> Ints:
-        """For each core in turn, the offset in the panel from which its members' offsets count."""
+        """The offset in the panel from which each core's members' offsets count."""
         firsts = self.chunks[:, at.ANCHOR] - LINE * self.chunks[:, at.FIRST_CORE]
         repeated = np.repeat(firsts, self.chunks[:, at.CORES])
         return repeated + LINE * np.arange(len(repeated))

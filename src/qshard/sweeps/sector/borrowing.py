@@ -31,7 +31,10 @@ class Transfer(NamedTuple):
 
     @classmethod
     def of(cls, lent: Mapping[int, int], borrowed: Mapping[int, int]) -> "Transfer":
-        """From the doubles by peer. What a rank lends itself stays where it is."""
+        """Lay out a transfer from the doubles by peer.
+
+        What a rank lends itself stays where it is.
+        """
         starts, end = {}, 0
         for peer in sorted({*lent, *borrowed}):
             starts[peer], end = end, end + max(lent.get(peer, 0), borrowed.get(peer, 0))

@@ -298,7 +298,7 @@ def _target_table(blocks: Sequence[MatrixRows], labelling: Labelling, shard_bits
 
 @lru_cache(1024)
 def _rows_by_label(labelling: Labelling, ones: int, rows: range) -> list[list[int]]:
-    """For each label, where these rows start and end among those that have it."""
+    """Find for each label where these rows start and end among those that have it."""
     every = strings(len(labelling.rows), ones)
     ends = every[rows[0]], every[rows[-1]] + 1
     by_label = strings_by_label(labelling.rows, labelling.order, ones)

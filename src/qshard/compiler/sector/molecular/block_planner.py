@@ -69,7 +69,7 @@ def tour_passes(
 
 
 class _BlockPlanner:
-    """For the terms between the spins, and the passes within each spin that go with them."""
+    """Plans the terms between the spins, and the passes within each spin that go with them."""
 
     def __init__(
         self, terms: OppositeTerms, spins: Sequence[SameSpinPass], shape: Shape, vectors: int
@@ -101,7 +101,7 @@ class _BlockPlanner:
         return best
 
     def _least_nanoseconds(self, tour: MolecularTour, home: int) -> float:
-        """If every stop is used."""
+        """Bound a tour's time from below, if every stop is used."""
         panels = 0.0 if tour.holds_spins else self.costs.of_panels(self._vectors)
         return panels + self.costs.of_tour(tour.stops, home, self._vectors)
 
@@ -161,7 +161,7 @@ class _BlockPlanner:
     def _timed(
         self, pairs: Iterable[BlockPair], widened: Sequence[int], stops: Sequence[int]
     ) -> tuple[float, list[list[BlockPair]]]:
-        """With longer lines, unless that takes too many of the bits that more ranks would need."""
+        """Price the pairs, with longer lines unless those take bits that more ranks would need."""
         costs, shape, shuffle = self.costs, self._shape, self.costs.of_shuffle(self._vectors)
         plain, options = pairs_by_stop(pairs, stops), []
         longer = [lengthened(*k, shape, costs, shuffle) for k in zip(plain, widened, strict=True)]
@@ -174,7 +174,10 @@ class _BlockPlanner:
     def _cover(
         self, family: OppositeTerms, widened: Sequence[int], stops: Sequence[int]
     ) -> list[BlockPair]:
-        """Only the options that look best before their blocks are cut to fit the stops are cut."""
+        """Cover a family's terms by pairs of blocks.
+
+        Only the options that look best before their blocks are cut to fit the stops are cut.
+        """
         shape, classes = self._shape, family.classes
         assert shape.sector
         avoided_by = cache(partial(avoided_stops, stops=stops))

@@ -80,7 +80,10 @@ def most_orbitals(side: Side, order: int) -> int:
 
 
 def useful_sizes(orbitals: Ints, side: Side, order: int = 1) -> list[int]:
-    """Not those above two thirds of the orbitals, unless all: three blocks are needed anyway."""
+    """List the sizes of blocks worth trying.
+
+    Those above two thirds of the orbitals, but short of all, need three blocks anyway.
+    """
     count = int(np.bitwise_or.reduce(orbitals)).bit_count()
     largest = min(count, most_orbitals(side, order))
     smallest = min(largest, max(_FEWEST_ORBITALS, (count + 2) // 3))
@@ -117,12 +120,15 @@ def shared_out(orbitals: Ints, blocks: Sequence[int]) -> Covering:
 
 
 def avoided_stops(axes: int, stops: Sequence[int]) -> int:
-    """As a mask of their numbers."""
+    """Find the stops that avoid these axes, as a mask of their numbers."""
     return sum(1 << number for number, stop in enumerate(stops) if not axes & stop)
 
 
 def pairs_by_stop(pairs: Iterable[BlockPair], stops: Sequence[int]) -> list[list[BlockPair]]:
-    """In the order of their passes. Each block of columns costs a shuffle, so it gets few stops."""
+    """Deal the pairs to the stops, in the order of their passes.
+
+    Each block of columns costs a shuffle, so it gets few stops.
+    """
     by_columns = defaultdict(list)
     for whole in pairs:
         for pair in _cut(*whole, stops):

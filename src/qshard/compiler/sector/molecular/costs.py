@@ -28,14 +28,14 @@ _MOST_BLOCK_ROWS = 120_000
 
 
 def typical_electrons(shape: Shape) -> tuple[int, int]:
-    """Of the columns and of the rows, in the sector's largest matrix."""
+    """Count the electrons of the columns and of the rows, in the sector's largest matrix."""
     assert shape.sector
     columns, rows = (side.axes.bit_count() for side in shape.sides)
     return max(shape.sector.counts, key=lambda k: comb(rows, k[0]) * comb(columns, k[1]))[::-1]
 
 
 def local_ones(side: Side, electrons: int) -> int:
-    """In a typical shard."""
+    """Estimate the ones in a side's local bits, in a typical shard."""
     orbitals = side.axes.bit_count()
     return (2 * electrons * side.local_bits + orbitals) // max(1, 2 * orbitals)
 
@@ -70,7 +70,7 @@ class SectorCostModel:
         return vectors * PLANNED_RATES["sector shuffles"] + _SHUFFLE_CALL_NS / self.amplitudes
 
     def of_tour(self, stops: Sequence[int], home: int, vectors: int) -> float:
-        """With two vectors, both must end at `home`."""
+        """Price a tour's remaps. With two vectors, both must end at `home`."""
         stops = [*stops, home] if vectors == 2 else stops
         each = PLANNED.sent_nanoseconds + PLANNED_RATES["sector remaps"]
         legs = sum(old != new for old, new in pairwise([home, *stops]))
@@ -116,7 +116,7 @@ class SectorCostModel:
 
 
 def headroom_penalty(sides: Iterable[Iterable[ExcitationBlock]], shape: Shape) -> float:
-    """For the blocks of each side."""
+    """Find the penalty for blocks on each side that leave few local bits free."""
     widest = sum(max((block.axes.bit_count() for block in each), default=0) for each in sides)
     headroom = shape.qubits - shape.global_bits - widest
     return _HEADROOM_PENALTIES[min(headroom, len(_HEADROOM_PENALTIES) - 1)]

@@ -155,7 +155,7 @@ def plan_by_spin(
 def _mixing_spins(
     terms: Terms, shape: Shape, entry_global_mask: int, priced: _Pricing, unit: float
 ) -> Iterator[_Option]:
-    """If the sector fixes only the total count, as it does with spin-orbit coupling."""
+    """Offer one pair pass if the sector fixes only the total count, as with spin-orbit terms."""
     assert shape.sector
     electrons, *others = {sum(counts) for counts in shape.sector.counts}
     if len(shape.sector.counts) > 1 and not others and electrons >= 2 and not shape.sector.labels:

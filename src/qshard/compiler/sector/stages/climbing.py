@@ -48,7 +48,10 @@ def _remap_price(rule: Ints, prices: Floats, top: int) -> float:
 
 @inlined
 def _direct_volume(touched: float, crossing: int) -> float:
-    """If a gate flips t global axes, one rank in 2^(t - 1) does all the sending."""
+    """Estimate what a direct exchange sends.
+
+    If a gate flips t global axes, one rank in 2^(t - 1) does all the sending.
+    """
     volume: float = (touched + min(1.0, touched * (1 << (bit_count(crossing) - 1)))) / 2
     return volume
 
@@ -121,7 +124,7 @@ def climb(
 def _worthwhile(
     graph: _Graph, gates: Ints, rule: Ints, prices: Floats, waits: Ints, taken: int
 ) -> int:
-    """Of the first direct exchanges, a bit for each that enough gates wait for."""
+    """Set a bit for each of the first direct exchanges that enough gates wait for."""
     _, _, flips, _, weights, touched = graph
     chosen, kept = (1 << taken) - 1, _share(prices, rule[KEPT])
     for level in range(taken - 1, -1, -1):

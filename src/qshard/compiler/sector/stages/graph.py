@@ -70,7 +70,7 @@ class GateGraph:
         return found
 
     def _find_cones(self, unbroken: int) -> list[tuple[int, float]]:
-        """For several sizes, the constraints to keep whose cone is heaviest, and its weight."""
+        """Find for several sizes the constraints to keep whose cone is heaviest, and its weight."""
         choices = [unbroken] * min(unbroken.bit_count(), max(_CONE_SIZES))
         found = enumerate(_heaviest(self._needs, self.weights, choices, _CONE_BEAM), 1)
         return [(int(masks[0]), weight) for size, (masks, weight) in found if size in _CONE_SIZES]
@@ -122,7 +122,7 @@ def _heaviest(
 
 @compiled
 def _inherited(starts: Ints, edges: Ints, masks: Ints, gates: Ints) -> Ints:
-    """For each of these gates, the union of its mask and those of its ancestors among them."""
+    """Unite each of these gates' masks with those of its ancestors among them."""
     unions = np.zeros(len(masks), np.int64)
     for gate in gates:
         unions[gate] = masks[gate]

@@ -1,4 +1,4 @@
-"""From a sector's rotations to the runs of them that share their global axes."""
+"""Cuts a sector's rotations into runs that share their global axes."""
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache

@@ -214,7 +214,7 @@ class DirectSweep:
         return found
 
     def _halves(self, rank: int, part: Slice) -> Iterator[_Half]:
-        """Those of this rank whose partners are stored."""
+        """List this rank's halves whose partners are stored."""
         ownership, stored = self._binding.ownership, self._binding.format
         shard_bits, column_bits = stored.shard_bits, stored.column_bits
         all_columns = stored.column_mask | ((1 << stored.global_column_bits) - 1) << shard_bits

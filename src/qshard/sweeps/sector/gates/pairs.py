@@ -122,7 +122,7 @@ def _actions(
     rows: PatternSide,
     columns: PatternSide,
 ) -> tuple[list[_Action], list[Condition]]:
-    """On each side, and the conditions that read both or other axes.
+    """Split a rotation into each side's action, and the conditions that read both or other axes.
 
     The adjoint sweep, and the next round of a circuit that grows, ask for most of them again.
     """
@@ -153,7 +153,7 @@ def _actions(
 
 @checked_cache(_KEPT_ACTIONS)
 def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
-    """Its groups, buckets and pairs, numbered from zero."""
+    """List an action's groups, buckets and pairs, numbered from zero."""
     firsts, kinds, positions = patterns_of(action.labels, action.order, action.planes)
     for mask, value in action.tests:
         firsts = firsts[np.bitwise_count(firsts & mask) & 1 == value]

@@ -242,7 +242,7 @@ class SectorGateSweep:
 
 
 def _where_reached(each: SectorGatePass) -> Iterator[RealRotation]:
-    """Its rotations, each with a condition for every qubit of the tile that is still unflipped."""
+    """Give each rotation a condition for every qubit of the tile that is still unflipped."""
     unflipped = each.unflipped & each.tile
     for rotation in each.rotations:
         if unflipped := unflipped & ~rotation.x:

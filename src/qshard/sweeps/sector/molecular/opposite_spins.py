@@ -82,7 +82,7 @@ class OppositeSpinSweep:
         return np.array(starts), tables.whole()
 
     def _list_matrices(self, rank: int, value: int) -> Ints:
-        """For the slice with this value."""
+        """List a rank's matrices for the slice with this value."""
         labelling, stored = self._labelling, self._binding.format
         global_axes = self._binding.layout[stored.shard_bits :]
         label = label_of(value, labelling.columns + labelling.rows)

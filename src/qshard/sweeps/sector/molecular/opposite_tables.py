@@ -233,7 +233,7 @@ class OppositeTableBuilder:
         return self._bounds.add(first_visit + bounds), np.diff(starts[bounds])
 
     def _add_shapes(self, work: Ints, rows: _Strings, columns: _Strings) -> int:
-        """Those that occur in the sector, the longest first so that threads finish together."""
+        """Add the shapes that occur in the sector, longest first so threads finish together."""
         occurs, order = np.zeros(work.shape, bool), self._order
         (height, width, _), sides = work.shape, self._binding.shape.sides
         outside = sides[1].axes.bit_count() - height + 1, sides[0].axes.bit_count() - width + 1

@@ -23,7 +23,7 @@ _Matrices = dict[tuple[int, int], list[Matrix]]
 
 
 class _Panel(NamedTuple):
-    """Its lanes are local strings of the other side that have one label and one prefix."""
+    """A panel whose lanes are the other side's local strings with one label and one prefix."""
 
     prefix: int
     ones: int
@@ -116,7 +116,7 @@ class PanelDealer:
         )
 
     def _ones(self, matrix: Matrix) -> tuple[int, int]:
-        """In the side's local bits, and in the other side's."""
+        """Count a matrix's ones in the side's local bits, and in the other side's."""
         if self._on_rows:
             return matrix.row_ones, matrix.column_ones
         return matrix.column_ones, matrix.row_ones
@@ -174,7 +174,7 @@ class PanelDealer:
         return transfer
 
     def _pieces_of(self, panel: _Panel, matrices: _Matrices) -> Iterator[tuple[int, ...]]:
-        """This rank's, in order of prefix: the row of each in the table, up to its offset."""
+        """List this rank's pieces in order of prefix, as rows of the table up to their offsets."""
         own = matrices.get(panel[:2], [])
         for matrix in sorted(own, key=self._side.prefix_of):
             prefix = self._side.prefix_of(matrix)

@@ -244,7 +244,7 @@ class PanelProduct:
         together: int,
         stages: tuple[int, int],
     ) -> None:
-        """From the first of the `stages` to the last, in each round."""
+        """Run the kernel from the first of the `stages` to the last, in each round."""
         panels = schedule.most_panels
         multiply_adds = len(schedule.rounds) * panels * self._panel_work
         work.team.run(

@@ -180,7 +180,7 @@ def _by_colour(cores: dict[int, int], reached: dict[int, list[int]]) -> list[int
 def order_cores_beside(
     tile: int, spectators: Ints, electrons: int, order: int, is_shared: bool
 ) -> CoreOrder:
-    """For the tile's orbitals, with each of these strings of the others.
+    """Order the cores of the tile's orbitals, with each of these strings of the others.
 
     Those have no member in common, so they take turns if threads share a panel.
     """
@@ -203,6 +203,6 @@ def order_cores_beside(
 
 
 def _high_parts(high: int, every: int) -> list[int]:
-    """Of a group's members, which have up to two more electrons there."""
+    """List the high parts of a group's members, which have up to two more electrons there."""
     empty = [1 << orbital for orbital in members_of(every & ~high)]
     return [high | sum(added) for count in range(3) for added in combinations(empty, count)]

@@ -28,7 +28,7 @@ class BoundSide(NamedTuple):
 
     @property
     def labels(self) -> Labels:
-        """In order of axes."""
+        """The labels in order of axes."""
         every = self.local_axes + self.global_axes, self.local_labels + self.global_labels
         return tuple(label for _, label in sorted(zip(*every, strict=True)))
 
@@ -39,13 +39,16 @@ class BoundSide(NamedTuple):
         return label_of(prefix, self.global_labels)
 
     def prefixes(self, electrons: int) -> list[int]:
-        """Those that leave a number of electrons that the local bits can hold."""
+        """List the prefixes that leave a number of electrons that the local bits can hold."""
         every = range(1 << len(self.global_axes))
         return [each for each in every if 0 <= electrons - each.bit_count() <= len(self.local_axes)]
 
     def places(self, electrons: int) -> Ints:
-        """For the strings by label and then in order of axes: the rank of each among those with
-        its prefix and label, and below that its prefix."""
+        """Place the strings, by label and then in order of axes.
+
+        A place is the string's rank among those with its prefix and label, and below that its
+        prefix.
+        """
         axes, bits = self.local_axes + self.global_axes, len(self.local_axes)
         every = np.concatenate(strings_by_label(self.labels, self.order, electrons))
         placed = deposit_bits(every, np.argsort(axes).tolist())
@@ -94,7 +97,7 @@ class LocalStrings(NamedTuple):
 def local_strings(
     labels: Labels, order: int, are_rows: bool, counts: tuple[int, ...], part: Slice = WHOLE
 ) -> LocalStrings:
-    """Those with any of these numbers of ones, within the slice."""
+    """List the strings with any of these numbers of ones, within the slice."""
     table, bounds = GrowingTable(np.int64, 2), {}
     for ones in counts:
         every = strings(len(labels), ones)

@@ -129,7 +129,7 @@ class StripSweep:
 
 
 def _keep_sorted(rows: Ints, numbers: Ints) -> None:
-    """After these passes, restore only the strips that the next one no longer visits.
+    """Restore after these passes only the strips that the next one no longer visits.
 
     Those that it is the first to visit are zeros, in any order.
     """
