@@ -14,6 +14,7 @@ os.environ.setdefault("PYSCF_MAX_MEMORY", "16000")
 pytest_plugins = (
     "tests.support.early_failures",
     "tests.support.kernel_cache",
+    "tests.support.rotation",
     "tests.support.scheduling",
 )
 
