@@ -10,6 +10,7 @@ import pytest
 import qshard
 from qshard.cluster.node.prebuilt import TARGETS
 from qshard.kernels.registers import WIDE
+from qshard.numerics.cache import cache_root
 from qshard.numerics.code_files import read_code, write_code
 from tests.support import commands
 from tests.support.clusters import are_gone, descendant, logged, said, steps_in, train
@@ -59,6 +60,16 @@ def test_a_built_cache_is_used_on_every_processor_of_its_instruction_set(tmp_pat
     for target in TARGETS:
         (root / f"prebuilt-{qshard.__version__}-{target}").touch()
     assert native != platform() == platform(**TARGETS["avx512" if WIDE else "avx2"])
+
+
+def test_a_built_cache_is_marked_where_its_kernels_went(tmp_path, monkeypatch, mocker):
+    used = cache_root()
+    marks = set(used.glob("prebuilt-*"))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    mocker.patch("subprocess.run").return_value.returncode = 0
+    folder = qshard.compile_kernels()
+    assert folder.is_relative_to(tmp_path) and len([*folder.glob("prebuilt-*")]) == len(TARGETS)
+    assert set(used.glob("prebuilt-*")) == marks
 
 
 def test_a_built_cache_is_used_in_an_image_that_is_read_only(tmp_path):

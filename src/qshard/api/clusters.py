@@ -177,14 +177,13 @@ def compile_kernels() -> Path:
     Nodes that find it there compile nothing. `XDG_CACHE_HOME` chooses another place.
     """
     from qshard.cluster.node import prebuilt
-    from qshard.numerics.cache import cache_root
 
     if platform.machine() != "x86_64":
         raise InputError(f"kernels can be built only on x86-64, and this is {platform.machine()}")
     for target in prebuilt.TARGETS:
         log.info("Compiling the kernels for %s. That takes some minutes of processor time.", target)
-        prebuilt.build(target)
-    return cache_root()
+        folder = prebuilt.build(target)
+    return folder
 
 
 def _time_until(deadline: float) -> float:

@@ -30,13 +30,18 @@ TARGETS = {
 _IMPORTS = "import qshard.cluster.node.fork_server; from qshard.numerics import jit"
 
 
-def build(target: str) -> None:
-    """Compile all of a node's kernels for one of `TARGETS`. This processor need not have it."""
+def build(target: str) -> Path:
+    """Compile all of a node's kernels for one of `TARGETS`, and return the cache's folder.
+
+    This processor need not have that instruction set.
+    """
+    root = cache_root.__wrapped__()  # The compilers find theirs afresh, so this must too.
     for program in "jit.load_entries()", "raise SystemExit(jit.lacks_entries())":
         command = sys.executable, "-P", "-c", f"{_IMPORTS}; {program}"
         if subprocess.run(command, env=child_environment() | TARGETS[target]).returncode:
-            raise QshardError(f"the kernels for {target} could not be put in {cache_root()}")
-    _mark_of(target).touch()
+            raise QshardError(f"the kernels for {target} could not be put in {root}")
+    (root / _mark_of(target).name).touch()
+    return root
 
 
 def use_prebuilt() -> None:
