@@ -14,13 +14,13 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
-
-from qshard import codec
 from qshard.cluster.coordinator.positions import partners_of
-from qshard.kernels.team import Team
 from qshard.rank.position_store import PositionStore, _Copy
 from qshard.storage.position_files import PIECE_BYTES, PositionWriter, write_position
 from qshard.storage.saved_position import PositionFile
+
+from qshard import codec
+from qshard.kernels.team import Team
 from tests.support.meshes import run_on_mesh
 
 RANKS, LOST = 8, 0
