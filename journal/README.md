@@ -25,6 +25,8 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [planner-cliffs.md](planner-cliffs.md) | Plans that stay cheap on more ranks, and are quick to find |
 | | [one-planner.md](one-planner.md) | One planner, frozen rates and pinned plans |
 | | [pass-table.md](pass-table.md) | One home for each kind of pass |
+| | [outdated-passes.md](outdated-passes.md) | Which passes were retired, and why three others stay |
+| | [words.md](words.md) | One word for each meaning in the source |
 | | [durable-jobs.md](durable-jobs.md) | Every run as a procedure that one loop drives |
 | Inputs | [gate-table.md](gate-table.md) | One table that the engine and the reference check against each other |
 | | [reading-files.md](reading-files.md) | Why OpenQASM and FCIDUMP have readers of their own |

@@ -43,3 +43,7 @@ A search for unused names found `RealRotation.is_plain_rotation`, and we deleted
 ## Import circles
 
 `lowering` imported `starts` and the reverse, and so did `sector` and `pool`. The starts are now a part of `lowering`, and the pool's passes are in `screening.py`.
+
+The last circle that ran at import or call time had six modules of `model`: a circuit's methods imported, inside their bodies, modules that import the circuit. `Gate` and its checks now lie below `Circuit`, and the methods hold their own logic.
+`lint-imports` forbids circles in the API, chemistry, the compiler and the model. Four are left in annotations alone, under `TYPE_CHECKING`: one each in `rank` and `sweeps`, and two in the coordinator.
+In three of them a part names the object that owns it. A protocol for each owner would have repeated its attributes, and changed nothing that runs.

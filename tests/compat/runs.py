@@ -208,6 +208,10 @@ TRAININGS |= {
         ("relaxed-water", "h2o --active-space 6,5 --ansatz uccsd --optimize-orbitals --no-exact"),
     ]
 }
+_FIFTH = "../../format-5/inputs/"
+TRAININGS["strips-borrowing"] = Training(
+    _train(_FIFTH + "doubles-16", _FIFTH + "eight.fcidump", _SECTOR), 4, 2, 4, 6, "strips"
+)
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
 
 _WATER = "water.xyz --basis 6-31g --active-space 8,8"
@@ -224,7 +228,7 @@ SEARCHES = {
 }
 """Each was stopped at its `stored_steps`, and went on to its end."""
 
-RETIRED = "sector-electrons", "solve-lih"
+RETIRED = "sector-electrons", "solve-lih", "strips"
 """Their plans have passes that no kernel runs any more."""
 
 SIMULATE = {

@@ -4,13 +4,11 @@ import platform
 import weakref
 from functools import cache
 from itertools import count
-from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from qshard import codec
-from qshard.arithmetic.sector_molecular import LocalSpinPass
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.planner import Planner, make_plan
 from qshard.errors import CorruptionError
@@ -20,7 +18,6 @@ from qshard.numerics.checksums import arrays_in, hash_of
 from qshard.optimizers.update import initial_state
 from qshard.placement.dealing import split
 from qshard.placement.placement import place
-from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.rank import last_singles, orbital_rotation
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes, Expectations, Largest
@@ -88,13 +85,11 @@ def test_every_answer_is_that_of_the_whole_circuit(case, ranks):
     assert_close(outcome_of(one_vector, ranks, Evaluate(params)).energy, energy)
 
 
-def test_a_tour_that_holds_each_spin_s_terms_is_refilled_too():
+def test_a_tour_with_global_bits_on_both_spins_is_refilled_too():
     rng = np.random.default_rng(0)
     problem = Problem(doubles_then_singles(rng, 12, (2, 3)), pinned.molecule(12))
     planner = Planner(problem, storage="half")
-    with patch.dict(PLANNED_RATES, {"streamed panels": 1e9}):
-        plan = planner._make_plan(split(planner.shapes(1)[0], 2, 2))
-    assert LocalSpinPass in map(type, plan.phases["hamiltonian"].passes)
+    plan = planner._make_plan(split(planner.shapes(1)[0], 2, 2))
     request = Evaluate(rng.normal(size=plan.parameter_count), gradient=True)
     wanted = outcome_of(make_plan(problem, 1, storage="sector"), 1, request)
     assert_close(outcome_of(plan, 4, request).gradient, wanted.gradient)

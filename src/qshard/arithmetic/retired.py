@@ -7,6 +7,8 @@ from msgspec import Struct, field
 
 from qshard import codec
 
+_RETIRED = "SectorPass", "LocalSpinPass"
+
 
 class _PassOutline(Struct, frozen=True):
     """The few fields of a stored pass that say whether it is retired."""
@@ -16,7 +18,7 @@ class _PassOutline(Struct, frozen=True):
 
     @property
     def is_retired(self) -> bool:
-        return self.tag == "SectorPass" or (self.tag == "ElectronPass" and bool(self.charges))
+        return self.tag in _RETIRED or (self.tag == "ElectronPass" and bool(self.charges))
 
 
 class _PhaseOutline(Struct, frozen=True):

@@ -9,7 +9,6 @@ from typing import Self, TypeAlias
 import numpy as np
 from msgspec import field
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass
@@ -79,34 +78,6 @@ class LateTermsPass(Pass, frozen=True, kw_only=True, tag="LateTermsPass"):
     """They lie within the columns of the transposed matrix, and leave psi as it is."""
 
 
-class LocalSpinPass(Pass, frozen=True, kw_only=True, tag="LocalSpinPass"):
-    """The sum of weights[:, i, j] p+ q+ s r, where pair i is p < q and pair j is r < s.
-
-    All pairs are on one side, and lie in the tile.
-    """
-
-    on_rows: bool = field(name="on_rows")
-    pairs: Ints = field(name="pairs")
-    """Each is a mask of two axes."""
-    classes: Ints = field(name="classes")
-    """Of each pair. Two classes are multiplied if any weight joins them."""
-    weights: Floats = field(name="weights")
-    overwrites: bool = field(name="overwrites", default=False)
-
-    @property
-    def joined(self) -> NDArray[np.bool_]:
-        """Whether any weight joins a class of targets to a class of sources."""
-        targets, sources = np.nonzero(self.weights.any(axis=0))
-        joined = np.zeros((self.classes.max() + 1,) * 2, bool)
-        joined[self.classes[targets], self.classes[sources]] = True
-        return joined
-
-    @property
-    def sources(self) -> Ints:
-        """The number of pairs that each class is multiplied with."""
-        return self.joined @ np.bincount(self.classes)
-
-
 class PairPass(Pass, frozen=True, kw_only=True, tag="PairPass"):
     """The sum of weights[:, i, j] p+ q+ s r, where pair i is p < q and pair j is r < s.
 
@@ -135,5 +106,5 @@ class PairPass(Pass, frozen=True, kw_only=True, tag="PairPass"):
 
 
 MolecularPass: TypeAlias = (
-    OppositeSpinPass | SameSpinPass | LocalSpinPass | PairPass | RotatedPass | RotatedRowsPass
+    OppositeSpinPass | SameSpinPass | PairPass | RotatedPass | RotatedRowsPass
 )

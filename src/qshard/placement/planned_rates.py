@@ -33,8 +33,6 @@ PLANNED_RATES = {
     "same spin trips": 6.0,
     "same spin sources": 0.45,
     "same spin products": 0.02,
-    "local spin trips": 4.0,
-    "local spin members": 0.5,
     "rotated ends": 1.2,
     "rotated trips": 0.9,
     "rotated layers": 0.25,

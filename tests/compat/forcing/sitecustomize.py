@@ -8,8 +8,6 @@ import os
 
 import pytest
 
-from qshard.placement.planned_rates import PLANNED_RATES
-
 patch = pytest.MonkeyPatch()
 match os.environ["FORCED"]:
     case "shares":
@@ -18,7 +16,6 @@ match os.environ["FORCED"]:
         from tests.support.sector_gates import use_strips
 
         use_strips(patch)
-        patch.setitem(PLANNED_RATES, "streamed panels", 1e9)  # For a `LocalSpinPass`.
     case "estimates":
         patch.setattr("qshard.rank.screening._FEWEST_ESTIMATED_DOUBLES", 0)
     case "rotated":

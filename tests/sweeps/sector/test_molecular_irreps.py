@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard.arithmetic.sector_molecular import LocalSpinPass, OppositeSpinPass
+from qshard.arithmetic.sector_molecular import OppositeSpinPass
 from qshard.compiler.sector.molecular import block_planner, blocks, costs
-from qshard.compiler.sector.molecular.costs import SectorCostModel
 from qshard.numerics.exact import to_integer, zero_sums
 from qshard.placement.dealing import deal
 from qshard.placement.moves import PassRange
@@ -115,12 +114,10 @@ def test_families_and_longer_lines(labelled, global_bits, monkeypatch):
 
 
 @pytest.mark.parametrize("name", ["real", "complex"])
-def test_a_tour_with_global_columns_borrows_nothing(name, monkeypatch):
-    monkeypatch.setattr(SectorCostModel, "of_panels", lambda *_: 1e5)
+def test_a_tour_with_global_columns_keeps_its_bits(name):
     rng, spins = np.random.default_rng(6), (list(range(0, 14, 2)), list(range(1, 14, 2)))
     shape = random_irrep(rng, spins, [(3, 4)], 4, real=name == "real", global_bits=(1, 1))
     plan = check(random_operator(rng, spins, real=name == "real"), shape, rng, ranks=4)
-    assert any(isinstance(each, LocalSpinPass) for each in plan.phases["hamiltonian"].passes)
     psi = random_sector_state(rng, shape)
     reference = bits_of(run(plan, psi, (0, 0), 1, 3))
     for global_bits, ranks in ((1, 1), 3), ((1, 0), 2), ((0, 1), 2):

@@ -8,11 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard.arithmetic.sector_molecular import LocalSpinPass, PairPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.codec import decode, encode
 from qshard.compiler.sector.molecular import blocks
-from qshard.compiler.sector.molecular.costs import SectorCostModel
 from qshard.exchange.mesh import Mesh
 from qshard.numerics.exact import to_float
 from qshard.placement import streaming
@@ -68,7 +67,6 @@ def planned(name, kernel="blocks", vectors=2):
     with pytest.MonkeyPatch.context() as patch:
         choose_kernel(patch, kernel)
         patch.setattr(blocks, "MOST_ORBITALS", 5)  # as in a large state, where they leave most bits
-        patch.setattr(SectorCostModel, "of_panels", lambda *_: 1e5 * (kernel == "blocks"))
         plan = molecular_plan(operator, shape, vectors)
     return decode(encode(plan), type(plan)), operator, random_sector_state(rng, shape)
 
@@ -82,7 +80,7 @@ def run(plan, psi, global_bits, ranks, **options):
 def test_a_tour_is_right_and_keeps_its_bits_on_any_ranks(name):
     (plan, operator, psi), global_bits = planned(name), CASES[name][2]
     kinds = {type(each) for each in plan.phases["hamiltonian"].passes}
-    assert (LocalSpinPass in kinds) != (SameSpinPass in kinds) == (name == "rows only")
+    assert {SameSpinPass, OppositeSpinPass} <= kinds
     found = run(plan, psi, global_bits, 4)
     lam = expected_lam(operator, psi, in_sector(plan.shape.sector))
     np.testing.assert_allclose(found["lam"], lam, atol=1e-12, rtol=0)
@@ -139,9 +137,9 @@ def test_passes_run_in_slices_beside_the_remaps(name, wire, monkeypatch):
     monkeypatch.setattr(Executor, "_compute", noting)
     assert bits_of(run(plan, psi, CASES[name][2], 3, threads=3, transport="tcp")) == wanted
     columns = (1 << plan.shape.sides[0].local_bits) - 1
-    assert all(fixed)
+    assert fixed[0] and fixed[1]
     assert name == "complex" or (fixed[0] & columns and fixed[1] & columns)
-    assert name != "long columns" or (fixed[2] & columns and fixed[2] & ~columns)
+    assert bool(fixed[2]) == (name == "rows only")  # A pass that borrows panels runs whole.
 
 
 @pytest.mark.parametrize("kind", [SameSpinPass, PairPass, SectorPauliPass])

@@ -69,8 +69,9 @@ class InheritedQueue:
         unreadable = self._scheduler.unreadable
         try:
             run = await asyncio.to_thread(Run, self._runs.log_of(name))
-            plan = partial(run.blob, run.spec.plan)
-            await asyncio.to_thread(records.require_kernels, run.entry, plan)
+            if not run.spec.identity:  # Others' plans are left to their job servers, to save time.
+                plan = partial(run.blob, run.spec.plan)
+                await asyncio.to_thread(records.require_kernels, run.entry, plan)
             await asyncio.to_thread(run.log.require_right_to_write)
         except UnavailableError as error:
             if not is_of_one_file(error):

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from statistics import fmean
 from typing import TypeVar, cast
 
@@ -257,11 +257,13 @@ def require_kernels(
 ) -> None:
     """Refuse further steps of a retired plan before a write shuts out the release that runs it."""
     goes_on = procedure_at(entry, steps).has_steps_left
-    if goes_on and not entry.spec.identity and has_retired_passes(fetch_plan()):
-        raise InputError(
-            "this run was planned by release 0.1.0, with passes that no kernel runs any more. Go "
-            "on with resume --replan, which changes its last digits, or with that release"
-        )
+    with suppress(DamagedError):  # Whoever runs the plan says what to do about that.
+        if goes_on and has_retired_passes(fetch_plan()):
+            raise InputError(
+                "this run was planned by an earlier release, with passes that no kernel runs any "
+                "more. Go on with resume --replan, which changes its last digits, or with that "
+                "release"
+            )
 
 
 def is_unfinished(entry: RunEntry) -> bool:

@@ -9,7 +9,6 @@ import numpy as np
 from qshard.arithmetic.pair_cores import core_classes
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_molecular import (
-    LocalSpinPass,
     OppositeSpinPass,
     PairPass,
     SameSpinPass,
@@ -17,7 +16,6 @@ from qshard.arithmetic.sector_molecular import (
 )
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.kernels.hamiltonian.multiply import ROW
-from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.vector import LANES
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.borrowing import (
@@ -42,7 +40,6 @@ from qshard.placement.streaming import (
     PAULI_ROUND_DOUBLES,
     Results,
     borrowed_rows,
-    local_panels,
 )
 from qshard.state.layout import bits_of, mask_of
 from qshard.state.sector import Sector
@@ -111,31 +108,9 @@ def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
 
 def _same_spin_bits(each: SameSpinPass, site: Site) -> int:
     """Return the bits of its side, or all if it borrows panels."""
-    return ALL_BITS if streamed_bits(each, site.ownership) else _side_bits(each, site)
-
-
-def _side_bits(each: SameSpinPass | LocalSpinPass, site: Site) -> int:
+    if streamed_bits(each, site.ownership):
+        return ALL_BITS
     return site.holdings.stored.row_mask if each.on_rows else site.holdings.stored.column_mask
-
-
-def _local_spin_work(each: LocalSpinPass, site: Site) -> WorkCounts:
-    """The counts are those of a mean string of the side."""
-    held, stored = site.holdings, site.holdings.stored
-    orbitals = stored.shape_in(site.layout).sides[each.on_rows].axes.bit_count()
-    electrons = stored.counts[0][not each.on_rows]
-    members = comb(electrons, 2) * len(each.pairs) / comb(orbitals, 2)
-    sources = int(each.sources[each.classes].sum()) / len(each.pairs)
-    free = comb(orbitals - electrons + 2, 2) / comb(orbitals, 2)
-    yield "local spin trips", held.doubles
-    yield "local spin members", members * held.doubles
-    yield "same spin products", members * sources * free * len(each.weights) * held.doubles
-
-
-def _local_spin_scratch(each: LocalSpinPass, setting: PassSetting) -> int:
-    stored = setting.ownership.sector
-    assert stored
-    panel = PANEL_ROW * _most_local_strings(stored, each.on_rows) // order_of(stored.labels)
-    return 2 * panel * local_panels(setting.threads, panel)
 
 
 def _most_local_strings(stored: SectorFormat, on_rows: bool) -> int:
@@ -255,16 +230,6 @@ ROWS: list[Row[Any]] = [
         coupled_bits=_same_spin_bits,
         kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
         lane_bits=_LANE_BITS,
-    ),
-    Row(
-        kind=LocalSpinPass,
-        sweep="qshard.sweeps.sector.molecular.same_spin:bind_local_spin",
-        work=_local_spin_work,
-        sent=sends_nothing,
-        scratch_doubles=_local_spin_scratch,
-        coupled_bits=_side_bits,
-        kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
-        lane_bits=_LANE_BITS + 2,  # Its threads cannot share a panel, so each needs one.
     ),
     Row(
         kind=PairPass,

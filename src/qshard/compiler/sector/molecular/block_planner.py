@@ -5,15 +5,13 @@ from collections.abc import Iterable, Sequence
 from functools import cache, partial
 from heapq import nsmallest
 from itertools import compress, product
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_molecular import (
-    LocalSpinPass,
     MolecularPass,
     SameSpinPass,
 )
@@ -28,7 +26,6 @@ from qshard.compiler.sector.molecular.costs import SectorCostModel, headroom_pen
 from qshard.compiler.sector.molecular.families import partitions
 from qshard.compiler.sector.molecular.lengthening import lengthened
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
-from qshard.compiler.sector.molecular.same_spin import SpinTerms
 from qshard.compiler.sector.molecular.stops import MolecularTour, avoiding, home_of, molecular_tours
 from qshard.numerics.gf2 import union
 from qshard.state.layout import Shape, mask_of
@@ -36,8 +33,6 @@ from qshard.state.layout import Shape, mask_of
 _CUT_SHARE = 1.0
 """About so much is added to the time of a pair of blocks that must be cut."""
 _OPTIONS_TO_CUT = 12
-_NO_ROOM_PENALTY = 1.05
-"""For a tour that cannot be cut finer, to even out the ranks or to use more."""
 
 
 class PlannedTour(NamedTuple):
@@ -46,7 +41,7 @@ class PlannedTour(NamedTuple):
     nanoseconds: float
     tour: MolecularTour
     pairs: list[list[BlockPair]]
-    spins: list[Sequence[SameSpinPass | LocalSpinPass | None]]
+    spins: list[Sequence[SameSpinPass | None]]
     """For the columns and for the rows: the pass at each stop."""
 
     @property
@@ -80,29 +75,21 @@ class _BlockPlanner:
 
     def quickest(self, entry_global_mask: int) -> PlannedTour:
         shape, home = self._shape, home_of(self._shape, entry_global_mask)
-        assert shape.sector
-        terms, (counts, *others) = [], shape.sector.counts
-        if not others and min(counts) >= 2 and all(side.global_bits for side in shape.sides):
-            terms = [SpinTerms(each, shape, counts[not each.on_rows]) for each in self._spins]
-        same = np.concatenate([each.axes for each in terms]) if terms else None
-        tours = molecular_tours(self._terms.axes, same, shape, home, closed=self._vectors == 2)
-
-        def price(planned: PlannedTour) -> float:
-            has_room = planned.tour.allows_more_bits(shape)
-            return planned.nanoseconds * (1.0 if has_room else _NO_ROOM_PENALTY)
+        tours = molecular_tours(self._terms.axes, shape, home, closed=self._vectors == 2)
+        price = attrgetter("nanoseconds")
 
         # The shortest tour settles how the terms are split, and may rule out the others.
         *longer, shortest = tours
-        options = [(self._plan(shortest, each, terms, home), each) for each in self._partitions]
+        options = [(self._plan(shortest, each, home), each) for each in self._partitions]
         best, families = min(options, key=lambda option: price(option[0]))
         for tour in reversed(longer):
             if self._least_nanoseconds(tour, home) <= price(best):
-                best = min(self._plan(tour, families, terms, home), best, key=price)
+                best = min(self._plan(tour, families, home), best, key=price)
         return best
 
     def _least_nanoseconds(self, tour: MolecularTour, home: int) -> float:
         """Bound a tour's time from below, if every stop is used."""
-        panels = 0.0 if tour.holds_spins else self.costs.of_panels(self._vectors)
+        panels = self.costs.of_panels(self._vectors)
         return panels + self.costs.of_tour(tour.stops, home, self._vectors)
 
     def passes(self, planned: PlannedTour) -> list[MolecularPass | ClearPass]:
@@ -115,7 +102,7 @@ class _BlockPlanner:
             planned.tour.widened, planned.pairs, *planned.spins, strict=True
         ):
             opposite = [each for pair in pairs for each in self._terms.passes(pair)]
-            middle = len(opposite) if row and row.tile else len(opposite) // 2
+            middle = len(opposite) // 2
             own = [column, *opposite[:middle], row, *opposite[middle:]]
             passes: list[MolecularPass | ClearPass] = [each for each in own if each]
             if not found:  # The moves that the first block needs come while lam is not in use.
@@ -128,24 +115,15 @@ class _BlockPlanner:
         return found
 
     def _plan(
-        self,
-        tour: MolecularTour,
-        families: Sequence[OppositeTerms],
-        terms: Sequence[SpinTerms],
-        home: int,
+        self, tour: MolecularTour, families: Sequence[OppositeTerms], home: int
     ) -> PlannedTour:
         if len(families) > 1:
             tiles = [tile for each in families for tile in each.least_tiles]
             tour = avoiding(tour, tiles, self._shape, home)
-        spins: list[Sequence[SameSpinPass | LocalSpinPass | None]]
-        if tour.holds_spins:  # Most of one spin is done in the first stops, and of the other last.
-            local = list(terms[0].passes(tour.widened)), list(terms[1].passes(tour.widened[::-1]))
-            spins = [local[0], local[1][::-1]]
-            time = self.costs.of_local_spins(each for side in local for each in side if each)
-        else:
-            nothing = [None] * (len(tour.stops) - 1)
-            spins = [[self._spins[0], *nothing], [*nothing, self._spins[1]]]
-            time = self.costs.of_panels(self._vectors)
+        nothing = [None] * (len(tour.stops) - 1)
+        spins: list[Sequence[SameSpinPass | None]]
+        spins = [[self._spins[0], *nothing], [*nothing, self._spins[1]]]
+        time = self.costs.of_panels(self._vectors)
         blocks_time, pairs = self._quickest_pairs(tour, families)
         used = [stop for stop, *work in zip(tour.stops, pairs, *spins, strict=True) if any(work)]
         time += blocks_time + self.costs.of_tour(used, home, self._vectors)
@@ -154,7 +132,7 @@ class _BlockPlanner:
     def _quickest_pairs(
         self, tour: MolecularTour, families: Sequence[OppositeTerms]
     ) -> tuple[float, list[list[BlockPair]]]:
-        stops = tour.widened if tour.holds_spins else tour.stops
+        stops = tour.stops
         pairs = [pair for each in families for pair in self._cover(each, tour.widened, stops)]
         return self._timed(pairs, tour.widened, stops)
 

@@ -9,7 +9,6 @@ from functools import cache
 from itertools import pairwise, starmap
 from math import comb
 
-from qshard.arithmetic.sector_molecular import LocalSpinPass
 from qshard.compiler.operators.tours import vectors_sent
 from qshard.compiler.sector.molecular.blocks import BlockPair, BlockSizes, ExcitationBlock
 from qshard.kernels.sector.molecular.opposite_tables import MAX_LINE, MAX_SIDE
@@ -85,18 +84,6 @@ class SectorCostModel:
             for side in self._shape.sides
             if side.global_bits
         )
-
-    def of_local_spins(self, passes: Iterable[LocalSpinPass]) -> float:
-        """What they take beside the products, which are the same as with panels."""
-        total = 0.0
-        for each in passes:
-            orbitals = self._shape.sides[each.on_rows].axes.bit_count()
-            members = comb(self.electrons[each.on_rows], 2) * len(each.pairs) / comb(orbitals, 2)
-            total += (
-                PLANNED_RATES["local spin trips"] + members * PLANNED_RATES["local spin members"]
-            )
-            total += _SHUFFLE_CALL_NS / self.amplitudes
-        return total
 
     def _lines_fit(self, columns: int) -> bool:
         if comb(size := columns.bit_count(), size // 2) <= MAX_LINE:

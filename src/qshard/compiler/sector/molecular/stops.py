@@ -12,7 +12,6 @@ from qshard.numerics.bit_tables import bit_counts
 from qshard.numerics.gf2 import union, units
 from qshard.state.layout import Shape, mask_of, members_of
 
-_LOCAL_BITS_OF_A_TERM = 4
 _MISFIT_AXES = 2
 
 
@@ -22,17 +21,8 @@ class MolecularTour(NamedTuple):
     stops: list[int]
     widened: list[int]
     """With the axes that no stop needs shared out. Other rank counts may make those global."""
-    holds_spins: bool
-    """Whether it also holds the terms within each spin, so that no panel is borrowed."""
     terms: Ints
     """The axes of each that it holds."""
-
-    def allows_more_bits(self, shape: Shape) -> bool:
-        """A pass within a spin needs all axes of its side but those of its widened stop."""
-        return not self.holds_spins or any(
-            all((stop & side.axes).bit_count() > side.global_bits for stop in self.widened)
-            for side in shape.sides
-        )
 
 
 def home_of(shape: Shape, entry_global_mask: int) -> int:
@@ -45,27 +35,23 @@ def home_of(shape: Shape, entry_global_mask: int) -> int:
 
 
 def molecular_tours(
-    opposite: Ints, same: Ints | None, shape: Shape, home: int, closed: bool
+    opposite: Ints, shape: Shape, home: int, closed: bool
 ) -> Iterator[MolecularTour]:
-    """For the axes of the terms between the spins, and of those within one if a tour may hold them.
+    """Find tours for the axes of the terms between the spins, the shortest last.
 
-    With global bits on one side, panels send less than the two further stops that would replace
-    them. With many on both, the product of a tour of each side is the shortest that is found.
+    With many global bits on both sides, the product of a tour of each is the shortest found.
     """
     columns, rows = (
         find_tour(opposite & side.axes, [side], home & side.axes, closed=False)
         for side in shape.sides
     )
     product = [c | r for k, c in enumerate(columns) for r in rows[:: -1 if k % 2 else 1]]
-    tours = [(product[:: -1 if closed else 1], opposite)]
-    if len(columns) > 1 and len(rows) > 1 and _has_room(shape, 3, 2):
+    tours = [product[:: -1 if closed else 1]]
+    if len(columns) > 1 and len(rows) > 1 and _has_room(shape):
         joint = find_tour(opposite, shape.sides, home, closed=closed)
-        tours += [(joint, opposite)] if len(joint) < len(product) else []
-        if same is not None and _has_room(shape, 3.5, _LOCAL_BITS_OF_A_TERM):
-            every = np.concatenate([opposite, same])
-            tours.append((find_tour(every, shape.sides, home, closed=closed), every))
-    for stops, terms in tours:
-        yield MolecularTour(stops, _widened(stops, terms, shape), terms is not opposite, terms)
+        tours += [joint] if len(joint) < len(product) else []
+    for stops in tours:
+        yield MolecularTour(stops, _widened(stops, opposite, shape), opposite)
 
 
 def avoiding(tour: MolecularTour, tiles: Sequence[int], shape: Shape, home: int) -> MolecularTour:
@@ -92,10 +78,10 @@ def _holds(stops: Ints, terms: Ints) -> bool:
     return bool((terms[:, None] & stops == 0).any(axis=1).all())
 
 
-def _has_room(shape: Shape, times: float, local_bits: int) -> bool:
-    """Whether each side has so many times its global bits. With fewer, a search is in vain."""
+def _has_room(shape: Shape) -> bool:
+    """Whether each side has thrice its global bits. With fewer, a search is in vain."""
     return all(
-        times * side.global_bits <= side.axes.bit_count() and side.local_bits >= local_bits
+        3 * side.global_bits <= side.axes.bit_count() and side.local_bits >= 2
         for side in shape.sides
     )
 

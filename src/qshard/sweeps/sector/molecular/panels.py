@@ -50,21 +50,17 @@ class PanelSchedule(NamedTuple):
 class PanelDealer:
     """Deals out the panels of the matrices that have a given number of electrons on one side.
 
-    If that side has no global bits, or a panel holds only one `prefix` of it, each panel stays with
-    its owner. Otherwise they go to all ranks in turn, in an order that takes about the same share
-    of every shard in each round.
+    If that side has no global bits, each panel stays with its owner. Otherwise they go to all ranks
+    in turn, in an order that takes about the same share of every shard in each round.
     """
 
-    def __init__(
-        self, binding: Binding, on_rows: bool, electrons: int, prefix: int | None = None
-    ) -> None:
+    def __init__(self, binding: Binding, on_rows: bool, electrons: int) -> None:
         sides = bound_sides(binding)
         self._binding, self._on_rows, self._electrons = binding, on_rows, electrons
         self._side, self._other = sides[on_rows], sides[not on_rows]
-        self._prefixes = self._side.prefixes(electrons) if prefix is None else [prefix]
-        is_spread = prefix is None and bool(self._side.global_axes)
-        self.is_streamed = is_spread and binding.ownership.ranks > 1
-        ones = tuple(sorted({electrons - k.bit_count() for k in self._side.prefixes(electrons)}))
+        self._prefixes = self._side.prefixes(electrons)
+        self.is_streamed = bool(self._side.global_axes) and binding.ownership.ranks > 1
+        ones = tuple(sorted({electrons - k.bit_count() for k in self._prefixes}))
         self.strings, bounds = local_strings(
             self._side.local_labels, self._side.order, on_rows, ones
         )
@@ -88,7 +84,7 @@ class PanelDealer:
         matrices: _Matrices = defaultdict(list)
         for each in ownership.matrices_of(rank):
             (ones, other_ones), prefix = self._ones(each), self._side.prefix_of(each)
-            if ones + prefix.bit_count() == self._electrons and prefix in self._prefixes:
+            if ones + prefix.bit_count() == self._electrons:
                 matrices[self._other.prefix_of(each), other_ones].append(each)
         lanes, panels = self._panels(part, matrices)
         workers = range(ownership.ranks) if self.is_streamed else [rank]

@@ -1,25 +1,22 @@
 """The kernel calls and exchanges that apply all terms within one spin."""
 
 import copy
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from math import ceil, comb
 
 import numpy as np
 from numpy.typing import NDArray
 
 from qshard.arithmetic.integrals import SpinIntegrals
-from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_same_spin
 from qshard.kernels.state.sums import clear
 from qshard.kernels.strings.tables import string_table
-from qshard.numerics.bit_tables import deposit_bits
 from qshard.numerics.checksums import checked_cache
-from qshard.placement.streaming import Borrowing, Results, is_shared_panel, local_panels
-from qshard.state.layout import bits_of, mask_of, members_of
+from qshard.placement.streaming import Borrowing, Results, local_panels
 from qshard.state.slices import WHOLE, Slice
-from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, TeamMemory, borrow, team_memory
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
@@ -27,9 +24,7 @@ from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule
 from qshard.sweeps.sector.molecular.same_tables import (
     CoreOrder,
     Weights,
-    local_weights_of,
     order_cores,
-    order_cores_beside,
     refilled_weights,
     weights_of,
 )
@@ -51,12 +46,6 @@ def bind_same_spin(each: SameSpinPass, binding: Binding) -> Sweep:
         order = order_cores(len(side.local_axes + side.global_axes), electrons, side.order)
         weights = weights_of(each, electrons, side)
         products.append(PanelProduct(header, tables, order, weights, uses, dealer, electrons))
-    return SameSpinSweep(products, each.on_rows, binding)
-
-
-def bind_local_spin(each: LocalSpinPass, binding: Binding) -> Sweep:
-    counts = _electron_counts(each.on_rows, binding)
-    products = [product for count in counts for product in _local_products(each, binding, count)]
     return SameSpinSweep(products, each.on_rows, binding)
 
 
@@ -111,26 +100,6 @@ def side_tables(
         comb(electrons, 2) * comb(len(axes) - electrons + 2, 2) / max(1, comb(len(axes), 2)) ** 2
     )
     return header, tables, products
-
-
-def _local_products(
-    each: LocalSpinPass, binding: Binding, electrons: int
-) -> Iterator["PanelProduct"]:
-    """Yield a product for each prefix of the pass's side, whose axes are all spectators."""
-    side = bound_sides(binding)[each.on_rows]
-    axes = sorted(side.local_axes + side.global_axes)
-    header, tables, products = side_tables(each.on_rows, each.overwrites, binding, electrons)
-    header[at.TILE] = tile = bits_of(int(np.bitwise_or.reduce(each.pairs)), tuple(axes))
-    local = [axes.index(axis) for axis in side.local_axes if not (tile >> axes.index(axis)) & 1]
-    counts = range(min(len(local), electrons - 2) + 1)
-    spectators = deposit_bits(np.concatenate([strings(len(local), k) for k in counts]), local)
-    weights = local_weights_of(each, side)
-    for prefix in side.prefixes(electrons):
-        top = mask_of(axes.index(side.global_axes[bit]) for bit in members_of(prefix))
-        dealer = PanelDealer(binding, each.on_rows, electrons, prefix)
-        is_shared = is_shared_panel(dealer.panel_doubles)
-        order = order_cores_beside(tile, spectators | top, electrons, side.order, is_shared)
-        yield PanelProduct(header, tables, order, weights, products, dealer, electrons)
 
 
 class PanelProduct:

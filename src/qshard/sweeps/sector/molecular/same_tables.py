@@ -5,13 +5,11 @@ from math import comb
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.molecular.same_spin import pair_weights_of
-from qshard.kernels.sector.molecular.same_tables import END_EARLIER, FIRST_EARLIER, SPECTATORS
-from qshard.numerics.bit_tables import bit_counts, extract_bits, parities
+from qshard.numerics.bit_tables import bit_counts, parities
 from qshard.numerics.checksums import checked_cache
 from qshard.numerics.components import connected_classes
 from qshard.state.layout import members_of
@@ -44,8 +42,7 @@ class Weights(NamedTuple):
 def weights_of(each: SameSpinPass, electrons: int, side: BoundSide) -> Weights:
     values, orbitals = _values_of(each, electrons), each.one_body.shape[1]
     classes, _ = connected_classes(values.any(axis=0) | np.eye(values.shape[1], dtype=bool))
-    joined = np.eye(classes.max() + 1, dtype=bool)
-    return _weights(strings(orbitals, min(2, electrons)), classes, joined, values, side)
+    return _weights(strings(orbitals, min(2, electrons)), classes, values, side)
 
 
 def refilled_weights(weights: Weights, terms: SameSpinPass, electrons: int) -> Weights:
@@ -71,23 +68,16 @@ def _signed(values: Floats, places: Ints, pairs: Ints) -> Floats:
     return np.ascontiguousarray(values[:, places[:, None], places] * np.outer(signs, signs))
 
 
-def local_weights_of(each: LocalSpinPass, side: BoundSide) -> Weights:
-    pairs = extract_bits(each.pairs, sorted(side.local_axes + side.global_axes))
-    return _weights(pairs, each.classes, each.joined, each.weights, side)
-
-
-def _weights(
-    pairs: Ints, classes: Ints, joined: NDArray[np.bool_], values: Floats, side: BoundSide
-) -> Weights:
-    """Classes are numbered again by label, and pairs by class.
+def _weights(pairs: Ints, classes: Ints, values: Floats, side: BoundSide) -> Weights:
+    """Make the kernel's tables. Classes are numbered again by label, and pairs by class.
 
     Adding the core's empty orbitals number i and j, which are p and q, gives the sign
     (-1)^(i + j + p + q). The weights include p + q, and i + j makes a member even or odd.
     """
-    labels = np.zeros(len(joined), np.int64)
+    labels = np.zeros(classes.max() + 1, np.int64)
     labels[classes] = labels_of(pairs, side.labels)
     by_label = np.argsort(labels, kind="stable")
-    classes, joined = np.argsort(by_label)[classes], joined[by_label[:, None], by_label]
+    classes = np.argsort(by_label)[classes]
     order, sizes = np.argsort(classes, kind="stable"), np.bincount(classes)
     pairs = pairs[order]
     firsts = [
@@ -98,15 +88,13 @@ def _weights(
     words = np.full((len(firsts) + 1, 64), -1)
     for word, own in zip(words, np.split(pairs, firsts[1:]), strict=False):
         word[: len(own)] = own
-    counts = joined.sum(axis=1)
-    listed = np.argsort(~joined, axis=1, kind="stable")[:, : max(1, counts.max())]
     return Weights(
         words,
         np.array([*firsts, len(pairs)]),
         _free_pairs(words),
         np.cumsum([0, *-(-sizes // 64)]),
         np.searchsorted(labels[by_label], np.arange(side.order + 1)),
-        np.column_stack([counts, listed]),
+        np.column_stack([np.ones_like(sizes), np.arange(len(sizes))]),
         _signed(values, order, pairs),
     )
 
@@ -138,22 +126,20 @@ class CoreOrder(NamedTuple):
 
 
 @checked_cache(64)
-def order_cores(orbitals: int, electrons: int, order: int, *, for_cache: bool = False) -> CoreOrder:
-    """The order fixes the rounding, so it depends on nothing but the arguments.
+def order_cores(orbitals: int, electrons: int, order: int) -> CoreOrder:
+    """Order the cores. That fixes the rounding, so it depends on nothing but the arguments.
 
-    Groups with no member in common go side by side, so that threads can share a panel. Or,
-    `for_cache`, they follow a Gray code, so that each has many members of the one before it.
+    Groups with no member in common go side by side, so that threads can share a panel.
     """
     low, ones = min(orbitals, _LOW_ORBITALS[order]), max(0, electrons - 2)
     highs = np.arange(1 << (orbitals - low))
-    highs = highs ^ (highs >> 1) if for_cache else highs
     highs = highs[(ones - low <= bit_counts(highs)) & (bit_counts(highs) <= ones)].tolist()
     cores = {high: comb(low, ones - high.bit_count()) for high in highs}
     every = (1 << (orbitals - low)) - 1
     reached = {high: _high_parts(high, every) for high in highs}
     groups, earlier, finished = [], list[int](), list[int]()
     last: dict[int, int] = {}
-    for number, high in enumerate(highs if for_cache else _by_colour(cores, reached)):
+    for number, high in enumerate(_by_colour(cores, reached)):
         before = sorted({last[part] for part in reached[high] if part in last})
         last |= dict.fromkeys(reached[high], number)
         first_core = (high << low) | ((1 << (ones - high.bit_count())) - 1)
@@ -175,31 +161,6 @@ def _by_colour(cores: dict[int, int], reached: dict[int, list[int]]) -> list[int
         for part in reached[high]:
             used[part] |= colours[high]
     return sorted(colours, key=colours.__getitem__)
-
-
-def order_cores_beside(
-    tile: int, spectators: Ints, electrons: int, order: int, is_shared: bool
-) -> CoreOrder:
-    """Order the cores of the tile's orbitals, with each of these strings of the others.
-
-    Those have no member in common, so they take turns if threads share a panel.
-    """
-    size, ones = tile.bit_count(), electrons - bit_counts(spectators)
-    usable = (ones >= 2) & (ones <= size)
-    orders = [order_cores(size, count, order, for_cache=True) for count in ones[usable].tolist()]
-    if not orders:
-        return CoreOrder(np.zeros((0, SPECTATORS + 1), np.int64), np.zeros(0, np.int64), 1.0)
-    lengths = [len(each.groups) for each in orders]
-    places = np.concatenate([np.arange(each) for each in lengths])
-    turns = np.argsort(places * is_shared, kind="stable")
-    firsts = np.cumsum([0, *lengths])
-    earlier = [each.earlier + first for each, first in zip(orders, firsts, strict=False)]
-    groups = np.concatenate([each.groups for each in orders])
-    offsets = np.cumsum([0, *map(len, earlier)])[:-1]
-    groups[:, [FIRST_EARLIER, END_EARLIER]] += np.repeat(offsets, lengths)[:, None]
-    groups[:, SPECTATORS] = np.repeat(spectators[usable], lengths)
-    parallelism = sum(each.parallelism for each in orders)
-    return CoreOrder(groups[turns], np.argsort(turns)[np.concatenate(earlier)], parallelism)
 
 
 def _high_parts(high: int, every: int) -> list[int]:
