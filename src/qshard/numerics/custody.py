@@ -46,33 +46,30 @@ def numbers_in(*roots: object, skipped: type = int) -> list[object]:
     return [each for each in seen.values() if isinstance(each, np.ndarray | float)]
 
 
-class ValueChecksum:
+class ValueChecksum(Checksum):
     """A value that nothing may change any more. `what` names it, in the plural.
 
     A `checksum` is the hash that its maker took, in another process.
     """
 
     def __init__(self, what: str, value: object, checksum: int | None = None) -> None:
-        self._what, self._value = what, value
+        super().__init__(what, ())
+        self._value = value
         self._hash = hash_of_value(value) if checksum is None else checksum
 
     @property
     def is_intact(self) -> bool:
         return hash_of_value(self._value) == self._hash
 
-    def check(self) -> None:
-        if not self.is_intact:
-            raise CorruptionError(f"the {self._what} are damaged in memory")
-
 
 class Custody:
     """The checksums of all values that rest in a rank during one request."""
 
     def __init__(self) -> None:
-        self._checksums: list[Checksum | ValueChecksum] = []
+        self._checksums: list[Checksum] = []
         self._changing: list[object] = []
 
-    def add(self, checksum: Checksum | ValueChecksum) -> None:
+    def add(self, checksum: Checksum) -> None:
         self._checksums.append(checksum)
 
     def keep(self, what: str, value: T) -> T:

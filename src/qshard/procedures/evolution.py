@@ -16,22 +16,22 @@ from qshard.procedures.procedure import (
     JointAnswer,
     Procedure,
     ProcedureAction,
+    repair_events,
+    saved_vector,
 )
-from qshard.procedures.repetition import repeated
+from qshard.procedures.repetition import UNSAVED_S, repeated
 from qshard.rank.evolution_legs import Arrival, Leg, Reached
 from qshard.rank.loss_terms import TargetState
 from qshard.rank.requests import Operate, Outcome
 from qshard.storage.advance import Advance
-from qshard.storage.history import StoredAnswer, StoredEvent
-from qshard.storage.manifest import CIRCUIT_END, PSI, RunEntry, SavedState
+from qshard.storage.history import StoredAnswer
+from qshard.storage.manifest import CIRCUIT_END, PSI, RunEntry
 from qshard.storage.state import StoredState
 
 if TYPE_CHECKING:
     from qshard.rank.state import LocalState
 
 KIND = "evolve"
-_UNSAVED_S = 60.0
-"""The state is saved once so much work would be lost, if a save can be afforded."""
 _PROOF_VECTOR = "lam"
 
 _Reaching = Generator[ProcedureAction, Any, Reached]
@@ -126,9 +126,7 @@ class TimeEvolution(Procedure):
             reached = yield from self._catch_up()
         ask = self.restored_ask
         while self.has_steps_left:
-            is_due = (
-                self.save_state != "never" and unsaved_s > _UNSAVED_S and self.can_afford_a_save
-            )
+            is_due = self.save_state != "never" and unsaved_s > UNSAVED_S and self.can_afford_a_save
             saves = (PSI,) if is_due or self.saves_at(self.step + 1) else ()
             answer: JointAnswer = yield (ask := ask or self._ask_row(reached)._replace(saves=saves))
             arrival, energy = codec.decode(answer.outcome.data, Arrival), answer.outcome.energy
@@ -168,10 +166,10 @@ class TimeEvolution(Procedure):
         repeated_s = sum(
             each.seconds for each in recent if each.step > (saved.step if saved else 0)
         )
-        if self.files_are_damaged or (self.save_state != "never" and repeated_s > _UNSAVED_S / 2):
+        if self.files_are_damaged or (self.save_state != "never" and repeated_s > UNSAVED_S / 2):
             yield from self._save(reached, message)
         elif message:
-            events = (StoredEvent("repaired", message),)
+            events = repair_events(message)
             yield Commit(replace(self._advance(self.step, reached, None), events=events))
         return reached
 
@@ -194,14 +192,14 @@ class TimeEvolution(Procedure):
     def _save(self, reached: Reached, repair: str = "") -> Actions:
         ask = self._ask_leg(reached, reached.time)
         answer: JointAnswer = yield ask._replace(saves=(PSI,), digests={PSI: reached.digest})
-        events = (StoredEvent("repaired", repair),) if repair else ()
+        events = repair_events(repair)
         yield Commit(replace(self._advance(self.step, reached, answer.vectors[PSI]), events=events))
 
     def _advance(self, step: int, reached: Reached, state: StoredState | None) -> Advance:
         record = replace(self._record, latest=reached)
         if state is None:
             return Advance(data=codec.encode(record))
-        vectors = {PSI: SavedState(step, self.entry.spec.initial_params[:0], state)}
+        vectors = {PSI: saved_vector(step, state)}
         return Advance(data=codec.encode(replace(record, saved=reached)), vectors=vectors)
 
     def _ask_proof(self) -> Ask:

@@ -16,13 +16,15 @@ from qshard.procedures.procedure import (
     Procedure,
     ProcedureAction,
     Read,
+    repair_events,
+    saved_vector,
 )
 from qshard.procedures.training import split_problem
 from qshard.rank.eigen.progress import Application, Eigenvalue, SearchProgress, vector_name
 from qshard.rank.requests import Operate, Outcome
 from qshard.storage.advance import Advance
 from qshard.storage.history import StoredEvent
-from qshard.storage.manifest import CIRCUIT_END, RunEntry, SavedState
+from qshard.storage.manifest import CIRCUIT_END, RunEntry
 from qshard.storage.state import StoredState
 from qshard.units import UNLIMITED_STEPS
 
@@ -179,14 +181,14 @@ class ExactSearch(Procedure):
                     f"the steps up to {self.step} came out otherwise when tested machines repeated "
                     "them, twice alike. The search goes on from the repetition"
                 )
-                events, latest = (StoredEvent("repaired", message),), repeated
+                events, latest = repair_events(message), repeated
                 if self.save_state == "never" and not is_provisional:
                     yield Commit(Advance(data=self._encoded(latest, saved), events=events))
                 else:
                     yield from self._save(saved := latest, events)
             elif is_lost:
                 message = f"the vectors of step {self.step} were computed and saved again"
-                yield from self._save(saved := latest, (StoredEvent("repaired", message),))
+                yield from self._save(saved := latest, repair_events(message))
             elif (
                 is_provisional
                 or self._has_unsaved_states
@@ -330,8 +332,7 @@ class ExactSearch(Procedure):
             ask = self._ask_about_vectors(progress, {})
             answer: JointAnswer = yield ask._replace(saves=tuple(ask.digests))
             step = self.step + progress.applications - (latest or progress).applications
-            params = self.entry.spec.initial_params[:0]
-            vectors = {name: SavedState(step, params, answer.vectors[name]) for name in ask.digests}
+            vectors = {name: saved_vector(step, answer.vectors[name]) for name in ask.digests}
         if latest:
             data = codec.encode(replace(record, saved=progress, is_provisional=True))
         else:

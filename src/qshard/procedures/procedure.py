@@ -5,6 +5,8 @@ from collections.abc import Callable, Collection, Generator, Iterable, Iterator,
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
 
+import numpy as np
+
 from qshard.arrays import Floats
 from qshard.model.relaxation import RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
@@ -13,7 +15,8 @@ from qshard.rank.loss_terms import TargetState
 from qshard.rank.queries import Query
 from qshard.rank.requests import Outcome, Request
 from qshard.storage.advance import Advance
-from qshard.storage.manifest import RunEntry
+from qshard.storage.history import StoredEvent
+from qshard.storage.manifest import RunEntry, SavedState
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 
@@ -252,3 +255,13 @@ class Procedure:
         if isinstance(self.save_state, int) and step % self.save_state == 0:
             return True
         return step == self.steps and self.save_state != "never"
+
+
+def repair_events(message: str) -> tuple[StoredEvent, ...]:
+    """Make a commit's events for a repair, or none if the message is empty."""
+    return (StoredEvent("repaired", message),) if message else ()
+
+
+def saved_vector(step: int, state: StoredState) -> SavedState:
+    """Describe a saved vector that no circuit's parameters give."""
+    return SavedState(step, np.zeros(0), state)

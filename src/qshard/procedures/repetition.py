@@ -7,6 +7,8 @@ from qshard.procedures.procedure import Ask, ProcedureAction
 
 T = TypeVar("T")
 
+UNSAVED_S = 60.0
+"""Vectors are saved once so much work would be lost, or half as much has been repeated."""
 _MOST_REPETITIONS = 3
 
 

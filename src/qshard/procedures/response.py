@@ -17,8 +17,10 @@ from qshard.procedures.procedure import (
     Procedure,
     ProcedureAction,
     Read,
+    repair_events,
+    saved_vector,
 )
-from qshard.procedures.repetition import repeated
+from qshard.procedures.repetition import UNSAVED_S, repeated
 from qshard.procedures.response_records import ResponseRecord, ResponseSettings, end_name
 from qshard.rank.loss_terms import TargetState
 from qshard.rank.requests import Operate, Outcome
@@ -33,7 +35,7 @@ from qshard.rank.response_legs import (
     Prove,
 )
 from qshard.storage.advance import Advance
-from qshard.storage.history import StoredAnswer, StoredEvent
+from qshard.storage.history import StoredAnswer
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
 from qshard.storage.state import StoredState
@@ -46,8 +48,6 @@ KIND = "spectrum"
 MOST_APPLICATIONS = 5000
 """Of one recurrence. Its matrix is diagonalised whole."""
 _LAM = "lam"
-_UNSAVED_S = 60.0
-"""A recurrence is saved once so much work would be lost, or half as much has been repeated."""
 
 
 class _Others(Struct):
@@ -199,7 +199,9 @@ class Response(Procedure):
         if earlier := self._record.images.get(number):  # Another plan may round it otherwise.
             image = replace(image, norm=earlier.norm)
         if saves and image.norm:
-            vectors = self.entry.vectors | {_image(number): self._saved(answer.vectors[PSI])}
+            vectors = self.entry.vectors | {
+                _image(number): saved_vector(self.step, answer.vectors[PSI])
+            }
         if vectors or image != earlier:
             yield self._commit(vectors, images=self._record.images | {number: image})
 
@@ -231,7 +233,7 @@ class Response(Procedure):
             found = codec.decode(answer.outcome.data, Extension)
             row, link = self._settings.row(number, link, found.rows), found.reached
             is_last = link.is_last or link.length >= self._applications
-            is_due = self._is_save_due(number, link, _UNSAVED_S)
+            is_due = self._is_save_due(number, link, UNSAVED_S)
             is_due |= isinstance(self.save_state, int) and (self.step + 1) % self.save_state == 0
             is_due = not link.is_last and self.save_state != "never" and (is_due or is_last)
             following = [self._ask_extension(number, link, self.step + 2)] * (
@@ -261,7 +263,7 @@ class Response(Procedure):
             )
             yield self._commit(None, message, latest=others | back)
             return None
-        if self.save_state != "never" and self._is_save_due(number, link, _UNSAVED_S / 2):
+        if self.save_state != "never" and self._is_save_due(number, link, UNSAVED_S / 2):
             yield from self._save(number, link)
         return link
 
@@ -285,17 +287,17 @@ class Response(Procedure):
 
     def _save(self, number: int, link: ChainLink) -> Actions:
         answer: JointAnswer = yield self._ask_about(link)._replace(saves=(PSI, _LAM))
-        ends = {end_name(number, name): self._saved(each) for name, each in answer.vectors.items()}
+        ends = {
+            end_name(number, name): saved_vector(self.step, each)
+            for name, each in answer.vectors.items()
+        }
         kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
         yield self._commit(kept | ends, saved=self._record.saved | {number: link})
-
-    def _saved(self, state: StoredState) -> SavedState:
-        return SavedState(self.step, self.entry.spec.initial_params[:0], state)
 
     def _commit(
         self, vectors: dict[str, SavedState] | None = None, repair: str = "", **changes: Any
     ) -> Commit:
-        events = (StoredEvent("repaired", repair),) if repair else ()
+        events = repair_events(repair)
         data = codec.encode(replace(self._record, **changes))
         return Commit(Advance(data=data, vectors=vectors, events=events))
 

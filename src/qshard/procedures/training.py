@@ -12,7 +12,15 @@ from qshard.model.problem import Problem
 from qshard.model.relaxation import OrbitalStart, PackedIntegrals
 from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.state import join_blocks
-from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure, Read
+from qshard.procedures.procedure import (
+    Actions,
+    Ask,
+    Commit,
+    JointAnswer,
+    Procedure,
+    Read,
+    repair_events,
+)
 from qshard.rank.loss_terms import LossTerms, TargetState
 from qshard.rank.requests import WHOLE, Grow, Prepare, Step
 from qshard.state.ownership import even_bounds
@@ -238,5 +246,5 @@ class Training(Procedure):
         ask = self._again(Prepare(params), step, digest, name)
         answer: JointAnswer = yield ask._replace(saves=(PSI,))
         saved = SavedState(step, params, answer.vectors.get(WHOLE, answer.vectors[PSI]))
-        events = (StoredEvent("repaired", repair),) if repair else ()
+        events = repair_events(repair)
         yield Commit(Advance(vectors={PSI: saved}, events=events))
