@@ -127,7 +127,10 @@ class StateSearch:
         return TOLERANCE * self.energy_unit
 
     def lowest(self, question: Question, earlier: TrainedState | None) -> TrainedState:
-        """Each state that the survey cannot rule out is trained, `earlier`'s first."""
+        """Find the lowest state, by training each that the survey cannot rule out.
+
+        That of `earlier` comes first.
+        """
         molecule = question.system
         assert isinstance(molecule, Molecule)
         goals = _goals(lowest_levels(molecule))

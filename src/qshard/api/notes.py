@@ -122,7 +122,7 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
 
     @classmethod
     def order_of(cls, problem: Problem) -> SpinOrder | None:
-        """None unless a molecule or the user has stated it."""
+        """Read the problem's spin order, if a molecule or the user has stated it."""
         notes = cls.of(problem)
         return notes.spin_order if _KEY in problem.notes and not notes.spin_sites else None
 

@@ -32,7 +32,7 @@ OnStep: TypeAlias = Callable[[Committed], object]
 
 
 def status(run: RunLike, *, cluster: Cluster = None) -> RunStatus:
-    """Where a run stands: its state, last committed step, energy and parameters."""
+    """Read where a run stands: its state, last committed step, energy and parameters."""
     with connected(cluster) as connection:
         return connection.client.status(run_ref(run))
 
@@ -59,7 +59,7 @@ def circuit_of(result: Problem) -> Circuit:
 
 
 def history(run: RunLike, *, cluster: Cluster = None) -> list[Event]:
-    """Every committed step and every notice, in order.
+    """Read every committed step and every notice, in order.
 
     If some are lost, this raises `HistoryGapError`, whose `events` are the others.
     """

@@ -153,7 +153,10 @@ def lowest_start(
     starts: list[Floats],
     cold: Floats | None = None,
 ) -> Floats:
-    """Each costs one energy. If `cold` is given and is lower than all, it is taken instead."""
+    """Choose the start with the lowest energy, which costs one evaluation for each.
+
+    If `cold` is given and is lower than all, it is taken instead.
+    """
     candidates = starts if cold is None else [*starts, cold]
     if len(candidates) == 1:
         return starts[0]

@@ -200,7 +200,7 @@ def pauli_image(strings: Sequence[RealPauli], axes: int) -> RealPauli:
 
 
 def basis_state(passes: Sequence[Pass], initial: int) -> int:
-    """Where a forward sweep planned for `initial` wants its 1.0, and an adjoint sweep leaves it.
+    """Find where a forward sweep planned for `initial` wants its 1.0, and an adjoint leaves it.
 
     It differs from `initial` because Clifford gates act on it in advance. It is a mask of axes.
     """

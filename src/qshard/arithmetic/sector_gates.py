@@ -213,7 +213,7 @@ def has_complex_sine(rotation: RealRotation, imaginary_mask: int) -> bool:
 
 
 def as_direct_pass(rotation: RealRotation, imaginary_mask: int) -> SectorDirectPass | None:
-    """None unless its conditions tie the qubits that it flips to one pattern and its opposite."""
+    """Make a direct pass, if conditions tie the flipped qubits to a pattern and its opposite."""
     flipped = rotation.x & ~imaginary_mask
     if not flipped or isinstance(rotation, PhasedRotation):
         return None

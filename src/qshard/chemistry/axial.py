@@ -92,7 +92,7 @@ class BrokenAxisError(InputError):
 
 
 def axial_momentum(molecule: Molecule) -> AxialMomentum | None:
-    """None unless the target is an irrep of a linear molecule, and H keeps Lz."""
+    """Find the wanted Lz, if the target is an irrep of a linear molecule and H keeps Lz."""
     axial, is_kept = _nearest_momentum(molecule)
     return axial if is_kept else None
 

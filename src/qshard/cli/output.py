@@ -70,7 +70,7 @@ def _harmless(text: str) -> str:
 
 
 def write_files(files: dict[Path, bytes], force: bool) -> None:
-    """None is written if one does not fit, or would replace other content without `force`."""
+    """Write all files, or none if one does not fit or without `force` would replace content."""
     for path, content in files.items():
         if not force and path.exists() and path.read_bytes() != content:
             raise InputError(f"{path} exists and differs; choose another folder, or add --force")

@@ -42,7 +42,7 @@ class _Permutation(NamedTuple):
 
 
 class _Rows(NamedTuple):
-    """Those that one call permutes."""
+    """The rows that one call permutes."""
 
     table: Ints
     permutation: _Permutation
@@ -64,7 +64,7 @@ def shuffle_columns(
     team: Team,
     part: Slice = WHOLE,
 ) -> None:
-    """In one trip through memory, which leaves out the rows that are known to be zero."""
+    """Reorder the columns in one trip through memory, leaving out rows known to be zero."""
     addresses = tuple(addresses_of(vectors).tolist())
     if rows := _rows_of(shuffle, ownership, rank, part, addresses):
         sources = _sources.get(rows.permutation, partial(_list_sources, rows.permutation, team))

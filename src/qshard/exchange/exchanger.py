@@ -143,7 +143,7 @@ class Exchanger:
             self.core_share = window.core_share
 
     def take_survey(self, team: Team, tcp: TcpTransport) -> None:
-        """All ranks tell each other what their links have shown since the last survey."""
+        """Exchange with all ranks what their links have shown since the last survey."""
         tcp.drain()
         step = int(self.spec[chunks.STEP])
         report = self.survey.report(team.size, tcp.new_traffic(), self.survey.steps_since(step))

@@ -60,13 +60,13 @@ class LinkWorker:
 
     @property
     def most_posted_rows(self) -> int:
-        """So many can go before the peer is ready for them, as one chunk."""
+        """The number of rows that can go as one chunk, before the peer is ready for them."""
         fitting_rows = (self.opening_bytes // 8 - _FRAMING_WORDS) // _MOST_WORDS_PER_ROW
         return min(self._chunk_rows, fitting_rows)
 
     @property
     def bytes_sent(self) -> int:
-        """As they would be without the packer."""
+        """The bytes sent, as they would be without the packer."""
         return int(self._state[loop.BYTES_SENT] + self._state[loop.BYTES_SAVED])
 
     @property

@@ -53,11 +53,14 @@ class Link:
         self._poller = select.poll()
 
     def limit_send_buffer(self, size_bytes: int) -> None:
-        """It holds all that is unsent or unacknowledged. Linux doubles the size given."""
+        """Limit the buffer of all that is unsent or unacknowledged.
+
+        Linux doubles the size given.
+        """
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, size_bytes // 2)
 
     def wait(self, events: int, *, is_overdue: bool = False) -> None:
-        """Until one of these events of `select.poll` happens."""
+        """Wait until one of these events of `select.poll` happens."""
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
         self._poller.register(self.socket, events)
         if is_overdue or not self._poller.poll(POLL_MS):

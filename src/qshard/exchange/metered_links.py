@@ -30,11 +30,11 @@ class MeteredLinks(Links):
         return np.array(rows, np.int64).reshape(-1, 4)
 
     def silences(self) -> list[tuple[int, float]]:
-        """For each link, the peer and the seconds since data came from it. Any thread may ask."""
+        """List each link's peer and the seconds since data came from it. Any thread may ask."""
         return [(peer, c.since_data_ms / 1000) for peer, c in self._read_counters()]
 
     def lost_share(self) -> float:
-        """Of the segments that were sent so far."""
+        """The share of the segments sent so far that were lost."""
         counters = [each for _, each in self._read_counters()]
         lost = sum(each.segments_resent - each.segments_duplicated for each in counters)
         return max(0, lost) / max(1, sum(each.segments_sent for each in counters))
@@ -45,7 +45,7 @@ class MeteredLinks(Links):
 
     @cached_property
     def _closed_traffic(self) -> defaultdict[int, Ints]:
-        """By peer, so that no total falls when a peer moves."""
+        """The traffic of closed links by peer, so that no total falls when a peer moves."""
         return defaultdict(lambda: np.zeros(3, np.int64))
 
     def _retire(self, peer: int, connection_number: int) -> None:

@@ -35,7 +35,7 @@ _FUNCTIONS = {
 
 
 class LinkDirections(NamedTuple):
-    """Those of one end of a link; see `kernels.movement.records`."""
+    """The two directions of one end of a link; see `kernels.movement.records`."""
 
     outgoing: Ints
     incoming: Ints
@@ -55,7 +55,7 @@ def encrypted_direction(key: bytes) -> Ints:
 
 
 def checksummed_direction(seed: bytes) -> Ints:
-    """Its tags find damage and not forgery.
+    """Make a direction whose tags find damage, and not forgery.
 
     Each direction counts on from a number of its own, so that it refuses the records of others.
     """

@@ -85,7 +85,10 @@ def start_remap(
 
 
 def _offset_in(part: Slice, ownership: Ownership, rank: int) -> int:
-    """Of one double in the slice, or else the rank's first. With labels it may be padding."""
+    """Find the offset of one double in the slice, or else of the rank's first.
+
+    With labels it may be padding.
+    """
     layout = tuple(range(ownership.shard_bits + ownership.global_bits))
     for _, (starts, rows, columns) in ownership.grids_of(rank, layout):
         row_fixed = part.fixed & int(np.bitwise_or.reduce(rows))

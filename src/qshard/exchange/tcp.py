@@ -231,7 +231,10 @@ class TcpTransport:
     def _work(
         self, queue: deque[_Task], exchange: Exchange, spec: Ints, worker: LinkWorker
     ) -> None:
-        """After a failure it only marks tasks as done, so that none waits for its link for ever."""
+        """Serve the queue's tasks.
+
+        After a failure it only marks them as done, so that none waits for its link for ever.
+        """
         while True:
             try:
                 task = queue.popleft()

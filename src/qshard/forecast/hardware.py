@@ -70,7 +70,10 @@ class Hardware(Struct, frozen=True):
 
     @property
     def costs(self) -> Costs:
-        """Unless a network is described or measured, a job is placed as it was planned."""
+        """The prices by which a job is placed.
+
+        Unless a network is described or measured, they are those by which it was planned.
+        """
         if self.network_bytes_per_s == PLANNED_BYTES_PER_S:
             return PLANNED
         together = self.ranks_per_machine
@@ -99,5 +102,5 @@ class Hardware(Struct, frozen=True):
         return -(-ranks // (self.zones * self.ranks_per_machine)) * self.ranks_per_machine
 
     def cores_for_each(self, ranks: int) -> float:
-        """Of so many ranks on one machine."""
+        """Count the cores that each of so many ranks on one machine gets."""
         return min(self.cores_per_rank, (self.cores_per_machine or float("inf")) / ranks)

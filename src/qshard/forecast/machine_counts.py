@@ -102,7 +102,10 @@ def with_ample_memory(planner: Planner, found: Forecast, ranks: int) -> Forecast
 
 
 class MachineSearch:
-    """Every count that it returns has been planned and placed. `hardware` must give the memory."""
+    """Searches for numbers of machines.
+
+    Every count that it returns has been planned and placed. `hardware` must give the memory.
+    """
 
     def __init__(self, planner: Planner, hardware: Hardware, steps: int | None) -> None:
         assert hardware.memory_bytes is not None

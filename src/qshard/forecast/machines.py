@@ -117,7 +117,7 @@ class Machines(NamedTuple):
     """What the user has stated that each rank has to spare."""
 
     def hardware(self, ranks: int, threads: int | None) -> Hardware:
-        """With the ranks spread evenly."""
+        """Describe the machines with the ranks spread evenly."""
         together = -(-ranks // self.nodes)
         return Hardware(threads or max(1, self.cores // together), together, self.memory_bytes)
 

@@ -57,7 +57,7 @@ class Speeds(Struct, frozen=True):
     def of(
         cls, rows: Sequence[RankProbe], core_speed: float, pick: Callable[[Iterable[float]], float]
     ) -> "Speeds | None":
-        """None if all ranks are on one machine.
+        """Summarise the ranks' probes, or return None if all are on one machine.
 
         The rate is what the busiest machine sends in a round, over the rank's time that is picked.
         """

@@ -68,7 +68,10 @@ class Search(NamedTuple):
         return Search(self.origin, short, long, length, self.trials + 1)
 
     def descends(self, trial: LinePoint, least_energy: float) -> bool:
-        """Where rounding hides the change in energy, the slope decides (Hager and Zhang)."""
+        """Whether the trial has descended enough.
+
+        Where rounding hides the change in energy, the slope decides (Hager and Zhang).
+        """
         origin = self.origin
         change = trial.energy - origin.energy
         if abs(change) <= _ENERGY_ROUNDING * max(abs(origin.energy), least_energy):

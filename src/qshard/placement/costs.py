@@ -64,7 +64,10 @@ class Costs(Struct, frozen=True):
 
     @classmethod
     def of_machine(cls, cores: float, bytes_per_s: float, core_s_per_byte: float = 0) -> "Costs":
-        """Its link holds up all its cores, unless they cannot even keep the link busy."""
+        """Price a machine's link.
+
+        It holds up all its cores, unless they cannot even keep it busy.
+        """
         core_s = max(cores / (NETWORK_EFFICIENCY * bytes_per_s), core_s_per_byte)
         return cls(8e9 * core_s, bytes_per_s=bytes_per_s)
 
@@ -79,7 +82,10 @@ class Costs(Struct, frozen=True):
         return max(self.idle_nanoseconds - (UNROUNDED_SHARE - share) * self.sent_nanoseconds, 0)
 
     def remap_nanoseconds(self, vectors: int, swapped_bits: int) -> float:
-        """On the wire, for each double of one vector. One part in 2^swapped_bits stays."""
+        """Price a remap's time on the wire, for each double of one vector.
+
+        One part in 2^swapped_bits stays.
+        """
         return vectors * self.sent_nanoseconds * (1 - 1 / (1 << swapped_bits))
 
 

@@ -72,7 +72,7 @@ class Routes:
         return volumes
 
     def to_partners(self, flip: int) -> Floats:
-        """Each shard goes to the one whose prefix differs in these bits, if there is one."""
+        """Count what shards send to those whose prefixes differ in these bits, where they exist."""
         return self._by_rank(1.0 * self.are_apart(flip)[self._prefixes])
 
     def are_apart(self, flip: int) -> NDArray[np.bool_]:

@@ -48,7 +48,7 @@ class Workload:
         self._slowness = ownership.slowness
 
     def nanoseconds_of(self, phases: Mapping[str, PlacedPhase]) -> float:
-        """For these phases, on one core for each rank."""
+        """Price these phases, on one core for each rank."""
         return math.fsum(
             self._longest(self.of_action(action, self.plan.phases[name]))
             for name, placed in phases.items()
@@ -56,11 +56,11 @@ class Workload:
         )
 
     def step_nanoseconds(self, phases: Mapping[str, PlacedPhase]) -> float:
-        """On one core for each rank. All wait for the busiest after each action."""
+        """Price a step, on one core for each rank. All wait for the busiest after each action."""
         return math.fsum(self._longest(work) for _, work in self.of_step(phases))
 
     def of_step(self, phases: Mapping[str, PlacedPhase]) -> Iterator[tuple[str, WorkCounts]]:
-        """For each action, with the part of a step to which ranks charge its time."""
+        """Count each action's work, with the part of a step to which ranks charge its time."""
         vectors = self.plan.vectors
         trips = _SEARCH_TRIPS * vectors if self.plan.space else _PLAIN_TRIPS[vectors]
         yield "other", [("plain trips", trips * self._doubles)]
@@ -77,7 +77,7 @@ class Workload:
                 yield "exchange" if isinstance(action, Remap) else part, work
 
     def nanoseconds(self, action: Action, phase: Phase) -> float:
-        """For one double of the fullest rank's vector, on one core."""
+        """Price an action for one double of the fullest rank's vector, on one core."""
         longest = self._longest(self.of_action(action, phase))
         return longest / float(self._doubles.max())
 

@@ -76,9 +76,10 @@ def tolerance_of(plan: Plan) -> float:
 def expect(
     plan: Plan, what: str, found: float, wanted: float, scale: float = 1.0, rounding: float = 0.0
 ) -> tuple[Discrepancy, ...]:
-    """Nothing if the two agree relative to `scale`, and a discrepancy if `rounding` may explain it.
+    """Compare two values relative to `scale`.
 
-    Anything else raises `CorruptionError`.
+    Return nothing if they agree, and a discrepancy if `rounding` may explain it. Anything else
+    raises `CorruptionError`.
     """
     tolerance = scale * tolerance_of(plan)
     difference, discrepancy = abs(found - wanted), Discrepancy(what, found, wanted)

@@ -153,7 +153,7 @@ def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
 
 
 def _local_passes(state: LocalState) -> Iterator[tuple[str, PassRange, float]]:
-    """Those that need no other rank, each with its phase and its forecast seconds on one core."""
+    """List the passes that need no other rank, with their phases and forecast core-seconds."""
     plan, ownership = state.program.plan, state.ownership
     workload, traffic = Workload(plan, ownership), Traffic(ownership)
     for name in (name for name in plan.chains[0] if plan.phases[name].kind != "density"):
@@ -186,7 +186,7 @@ class _AllToAll:
         self._ranks = mesh.ranks
 
     def run(self, doubles: float, is_small: bool = False) -> None:
-        """So many from each rank, if it has a peer at every distance."""
+        """Send so many doubles from each rank, if it has a peer at every distance."""
         for_each = max(_FEWEST_DOUBLES, int(doubles) // self._parts)
         pieces = -(-for_each // (SMALL_MESSAGE_BYTES // 8 if is_small else self._buffers.shape[1]))
         sent, *received = self._buffers[:, : for_each // pieces]
@@ -315,7 +315,10 @@ def _long_round(
 def _repeat(
     state: LocalState, call: Callable[[], object], seconds: float, batch: int = 1
 ) -> _Timing:
-    """Until the slowest rank has spent `seconds` in it. Ranks wait for each other after a batch."""
+    """Time a call until the slowest rank has spent `seconds` in it.
+
+    Ranks wait for each other after a batch.
+    """
     mesh, tcp = state.mesh, state.mesh.exchanger.tcp
     assert tcp
     mesh.all_gather(b"")

@@ -113,7 +113,7 @@ class ProgressEstimator:
             self._measured |= {name: b.since(a) for (name, a), (_, b) in pairwise(moments)}
 
     def estimate(self, least_s: float) -> Progress | None:
-        """None unless a request has run for `least_s`. Its share never falls."""
+        """Estimate the progress of a request that has run for `least_s`. Its share never falls."""
         request, entered, now = self._request, self._timeline.entered, self._timeline.now()
         if request is None or not entered:
             return None

@@ -132,7 +132,7 @@ class NonZeros(Struct, frozen=True, tag=True, eq=False):
 
     @property
     def values(self) -> Numbers:
-        """All of them, in one dimension."""
+        """The values with their zeros, in one dimension."""
         if len(self.numbers) == self.length:
             return self.numbers
         every = np.zeros(self.length, self.numbers.dtype)

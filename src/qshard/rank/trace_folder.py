@@ -9,6 +9,9 @@ FOLDER_VARIABLE = "QSHARD_TRACE"
 
 
 def trace_folder() -> Path | None:
-    """None if tracing is off. Raises `InputError` for what is no local path."""
+    """Find the folder for traces, or None if tracing is off.
+
+    Raises `InputError` for what is no local path.
+    """
     folder = os.environ.get(FOLDER_VARIABLE)
     return Path(local_path(folder)) if folder else None

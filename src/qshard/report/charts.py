@@ -31,10 +31,11 @@ _MOST_CURVES = 4
 
 
 def phase_seconds(steps: Sequence[Committed], notices: Sequence[Notice]) -> list[dict[str, float]]:
-    """All of each step's time. What the ranks did not account for lies between their steps.
+    """Split all of each step's time into phases.
 
-    There a round of ADAPT-VQE screens the pool and starts new ranks. If an attempt failed there
-    too, the two cannot be told apart, and both count as recovery.
+    What the ranks did not account for lies between their steps. There a round of ADAPT-VQE screens
+    the pool and starts new ranks. If an attempt failed there too, the two cannot be told apart, and
+    both count as recovery.
     """
     grown = {each.step for each in notices if each.kind == "grown"}
     grown -= {each.step for each in notices if each.kind == "failed"}

@@ -96,7 +96,7 @@ class Ownership(Struct, frozen=True, dict=True, omit_defaults=True):
         return [shard for shards in self.ranges_of(rank) for shard in shards]
 
     def shard_offsets(self, rank: int) -> dict[int, int]:
-        """Where each of the rank's shards starts in its vectors."""
+        """Find where each of the rank's shards starts in its vectors."""
         offsets, offset, start = {}, 0, self.format.start
         for shard in self.shards_of(rank):
             offsets[shard] = offset
@@ -104,7 +104,10 @@ class Ownership(Struct, frozen=True, dict=True, omit_defaults=True):
         return offsets
 
     def grids_of(self, rank: int, layout: Layout) -> Iterator[tuple[int, Grid]]:
-        """Each with its shard, and with its starts counted from the start of the rank's vectors."""
+        """List a rank's grids with their shards.
+
+        Their starts count from that of the rank's vectors.
+        """
         for shard, offset in self.shard_offsets(rank).items():
             for grid in self.format.grids(shard, layout):
                 yield shard, grid.shifted(offset)
@@ -141,7 +144,7 @@ class Ownership(Struct, frozen=True, dict=True, omit_defaults=True):
         return bisect_right(range(self.ranks), shard, key=self._first_overflow) - 1
 
     def locate(self, shards: Ints) -> tuple[Ints, Ints]:
-        """Each shard's owner, and how many shards lie before it in the owner's vectors."""
+        """Find each shard's owner, and how many shards lie before it in the owner's vectors."""
         firsts = np.array(self.bounds) + self.home * np.arange(self.ranks, -1, -1)
         hosts = np.searchsorted(firsts, shards, "right") - 1
         owners, places = np.divmod(shards, max(1, self.home))
@@ -150,7 +153,7 @@ class Ownership(Struct, frozen=True, dict=True, omit_defaults=True):
         return np.where(is_overflow, hosts, owners), places
 
     def offsets_in(self, rank: int, indices: Ints, layout: Layout) -> Ints:
-        """Where these physical indices lie in the rank's vectors, or -1."""
+        """Find where these physical indices lie in the rank's vectors, or -1."""
         own, starts = self.shard_offsets(rank), np.full(self.shards, -1)
         starts[list(own)] = list(own.values())
         return self.format.find(indices, layout, starts)

@@ -206,7 +206,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
 
     @cached_property
     def spin_swaps(self) -> tuple[tuple[int, int], ...] | None:
-        """Each column bit with the row bit of the same significance, if the sides are as long."""
+        """The pairs of a column bit and its equal among the row bits, if the sides are as long."""
         first_row = self.shard_bits + self.global_column_bits
         columns = [*range(self.column_bits), *range(self.shard_bits, first_row)]
         rows = [*members_of(self.row_mask), *range(first_row, first_row + self.global_row_bits)]

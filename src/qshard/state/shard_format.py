@@ -57,7 +57,10 @@ class ShardFormat(Protocol):
     """`FullFormat` or `SectorFormat`. Shards are numbered by their place in the stored array."""
 
     def start(self, shard: int) -> int:
-        """Where the shard starts in the stored array, in doubles. The next starts where it ends."""
+        """Find where the shard starts in the stored array, in doubles.
+
+        The next starts where it ends.
+        """
 
     def prefix(self, shard: int) -> int:
         """The value of the global bits in the shard."""
@@ -72,7 +75,10 @@ class ShardFormat(Protocol):
         """
 
     def find(self, indices: Ints, layout: Layout, starts: Ints) -> Ints:
-        """Each physical index's offset in a vector, or -1. Each shard `starts` there, or at -1."""
+        """Find each physical index's offset in a vector, or -1.
+
+        Each shard `starts` there, or at -1.
+        """
 
     def prefixes_of(self, shards: Ints) -> Ints:
         """`prefix` for many shards."""
@@ -88,7 +94,7 @@ class ShardFormat(Protocol):
 
 
 class FullFormat(NamedTuple):
-    """Every amplitude is stored, at its physical index."""
+    """The format in which every amplitude is stored, at its physical index."""
 
     shard_bits: int
 

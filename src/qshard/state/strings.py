@@ -17,7 +17,7 @@ _TABLE_BITS = 11
 
 @checked_cache(64)
 def strings(bits: int, ones: int) -> Ints:
-    """All C(bits, ones) of them in ascending order, read-only."""
+    """List all C(bits, ones) strings in ascending order, read-only."""
     none = np.zeros(0, np.int64)
     by_ones = {0: np.zeros(1, np.int64)}
     for bit in range(bits):

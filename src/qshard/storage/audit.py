@@ -4,7 +4,7 @@ from msgspec import Struct, field
 
 
 class Audit(Struct, frozen=True, omit_defaults=True):
-    """Where a run stands with them."""
+    """The state of a run's audits."""
 
     step: int = field(name="step", default=0)
     """The last that has passed one."""

@@ -390,7 +390,7 @@ class DirectoryLedger:
         """Do nothing, since a folder has one address."""
 
     def close(self) -> None:
-        """Nothing is held open."""
+        """Do nothing, since nothing is held open."""
 
     def _tallied_logs(self) -> Iterator[tuple[Path, LogTally]]:
         for name in self.run_logs():

@@ -52,7 +52,10 @@ def sync_ancestors(folder: Path) -> None:
 
 
 def write_new_file(path: Path, data: bytes, *copies: Path) -> None:
-    """All are written before any is synced, so that the file system can commit them together."""
+    """Write and sync a new file and its copies.
+
+    All are written before any is synced, so that the file system can commit them together.
+    """
     with ExitStack() as stack:
         files = [
             stack.enter_context(open(each, "xb", opener=private_opener)) for each in (path, *copies)

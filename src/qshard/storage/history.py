@@ -78,7 +78,10 @@ def point_hash(params: Floats) -> str:
 
 
 def answers_per_page(numbers: int) -> int:
-    """Every entry carries up to a page of them, so long rows get short pages."""
+    """Count the answers on one page.
+
+    Every entry carries up to a page of them, so long rows get short pages.
+    """
     return min(max(_PAGE_NUMBERS // max(numbers, 1), 1), PAGE_ROWS)
 
 

@@ -19,7 +19,7 @@ class _Entry(Struct, Generic[T], frozen=True):
 
 
 class Register(Generic[T]):
-    """Each change is the log's next entry. `kind` is the type of the value."""
+    """A value whose every change is the log's next entry. `kind` is the type of the value."""
 
     def __init__(self, log: Log, kind: type[T]) -> None:
         self.number = -1

@@ -136,7 +136,7 @@ class QshardDevice(Device):  # type: ignore[misc]
         return program
 
     def execute(self, circuits: Sequence[Any], execution_config: Any = None) -> tuple[Any, ...]:
-        """Each tape's measurements."""
+        """Compute each tape's measurements."""
         return tuple(self._execution(tape).results(self._rng) for tape in circuits)
 
     def supports_derivatives(self, execution_config: Any = None, circuit: Any = None) -> bool:
@@ -151,20 +151,20 @@ class QshardDevice(Device):  # type: ignore[misc]
         return self.supports_derivatives(execution_config, circuit)
 
     def compute_derivatives(self, circuits: Sequence[Any], execution_config: Any = None) -> Any:
-        """Each tape's Jacobian, by the adjoint method."""
+        """Compute each tape's Jacobian, by the adjoint method."""
         return tuple(self._execution(tape).results_and_jacobian()[1] for tape in circuits)
 
     def execute_and_compute_derivatives(
         self, circuits: Sequence[Any], execution_config: Any = None
     ) -> Any:
-        """Each tape's measurements, and its Jacobian."""
+        """Compute each tape's measurements, and its Jacobian."""
         pairs = [self._execution(tape).results_and_jacobian() for tape in circuits]
         return tuple(pair[0] for pair in pairs), tuple(pair[1] for pair in pairs)
 
     def compute_vjp(
         self, circuits: Sequence[Any], cotangents: Sequence[Any], execution_config: Any = None
     ) -> Any:
-        """Each tape's Jacobian, weighted by its cotangents."""
+        """Compute each tape's Jacobian, weighted by its cotangents."""
         pairs = zip(circuits, cotangents, strict=True)
         return tuple(self._execution(tape).vector_jacobian_product(dy) for tape, dy in pairs)
 

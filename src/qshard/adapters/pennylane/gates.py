@@ -50,7 +50,10 @@ def _phased_excitation(qubits: _Qubits, angle: Angle, rate: float) -> list[Gate]
 
 
 def _fermionic_excitation(angle: Angle, *spans: _Qubits) -> list[Gate]:
-    """Between the ends of each span. The parity of the qubits inside them sets the sign."""
+    """Make an excitation between the ends of each span.
+
+    The parity of the qubits inside them sets the sign.
+    """
     ends = tuple(qubit for span in spans for qubit in (span[0], span[-1]))
     signs = [Gate("cz", (qubit, ends[0])) for span in spans for qubit in span[1:-1]]
     name = "single_excitation" if len(spans) == 1 else "double_excitation"
@@ -170,7 +173,7 @@ class TapeTranslation:
             gates[:first] = substituted(gates[:first], known)
 
     def add_rotation(self, name: str, wire: Hashable) -> None:
-        """By a further parameter, whose value the caller puts after `values`."""
+        """Add a rotation by a further parameter, whose value the caller puts after `values`."""
         names = self.circuit.parameters
         self.circuit.gates.append(Gate(name, (self._qubit_of[wire],), (parameter(len(names)),)))
         names.append(f"basis_{len(names)}")

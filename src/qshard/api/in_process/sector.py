@@ -109,7 +109,7 @@ class SmallSector:
         order: SpinOrder,
         starts: StartVectors | None = None,
     ) -> Self | None:
-        """None unless it is small, and the circuit is X gates and then real excitations.
+        """Make the sector, if it is small and the circuit is X gates and then real excitations.
 
         The opening of several `starts` may replace the X gates. The operators must keep the count
         of each spin.

@@ -79,7 +79,7 @@ def give_up(run: str, lock: IO[bytes]) -> None:
 
 
 def describe(run: RunRef, with_figures: bool = False) -> calls.Description | None:
-    """None unless a command is working on the run."""
+    """Ask the command that is working on the run to describe it, if there is one."""
     deadline = time.monotonic() + _RESTART_S
     while time.monotonic() < deadline and (leader := _leader_of(run.name)):
         with closing(leader), suppress(OSError):

@@ -190,7 +190,10 @@ class NodeHealth:
         return news
 
     def succeeded(self, group: Set[str], now: float, job: str = "") -> list[str] | None:
-        """None if the rank group may stay. Otherwise what is to be announced."""
+        """Note a success, and return what is to be announced, or None if the rank group may stay.
+
+        Otherwise what is to be announced.
+        """
         self._successes += 1
         self._just_blamed = tuple(
             n for n in self._just_blamed if self._struck_by.get(n, job) != job

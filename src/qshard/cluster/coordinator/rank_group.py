@@ -427,7 +427,7 @@ class RankGroup:
         return max(1.0, timeouts.silence_s / timeouts.stall_s)
 
     def gauges(self) -> list[Gauge | None]:
-        """Each machine's latest of this launch, from its heartbeat or its last answer."""
+        """The latest gauge of each machine in this launch, from its heartbeat or last answer."""
         latest = []
         for machine, answered in zip(self._machines, self._answered_gauges, strict=True):
             activity = machine.heartbeat.jobs.get(self.job)
@@ -445,7 +445,7 @@ class RankGroup:
         return reports
 
     def check(self, reports: Reports, points: Sequence[Floats]) -> None:
-        """Every rank must have computed from these `points`, and be heard as it reported."""
+        """Raise unless every rank has computed from these `points`, and is heard as it reported."""
         hashes = tuple(hash_of([each]) for each in points)
         for each in reports.by_rank:
             if each.points != hashes:
@@ -484,7 +484,7 @@ class RankGroup:
         self._broadcast(orders.Halt(True, is_between_plans, job=self.job))
 
     def rest(self) -> None:
-        """No work is in flight any more."""
+        """Note that no work is in flight any more."""
         self._membership.in_flight.pop(self.job, None)
 
     def _wait_for(self, round_: Round) -> None:

@@ -100,7 +100,7 @@ Statuses: TypeAlias = Mapping[int, MemberStatus]
 
 
 def folders_of(statuses: Statuses) -> list[Folder]:
-    """Every folder that these members' nodes hold."""
+    """List every folder that these members' nodes hold."""
     return [
         replace(folder, holder=member)
         for member, status in sorted(statuses.items())

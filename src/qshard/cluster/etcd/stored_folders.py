@@ -21,7 +21,7 @@ def open_history(folders: Sequence[Folder], stack: ExitStack, timeouts: Timeouts
 
 
 def disks_under(folder: Path) -> list[MemberDisk]:
-    """Every member's files at any depth of `folder`. No etcd may be running on them.
+    """Find every member's files at any depth of `folder`. No etcd may be running on them.
 
     Files that a later generation has imported count only if `folder` itself is theirs, since they
     hold the runs that were deleted in that generation.

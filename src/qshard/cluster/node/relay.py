@@ -61,7 +61,7 @@ class OrderStore:
         encoded: bytes | None,
         is_needed: Callable[[], bool] = lambda: False,
     ) -> None:
-        """None says that it is on its way."""
+        """Keep an order's content. None says that it is on its way."""
         earlier = self._orders.get((order.job, order.kind), {})
         needed = {digest: kept for digest, kept in earlier.items() if kept.is_needed()}
         self._orders[order.job, order.kind] = needed | {order.digest: _Kept(encoded, is_needed)}

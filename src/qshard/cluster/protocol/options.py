@@ -165,7 +165,7 @@ def whole_number(option: str, value: Any, least: int, most: int = _MAX_STEPS) ->
 def check_schedule(
     steps: int | None, save_state: SaveState | None
 ) -> tuple[int | None, SaveState | None]:
-    """Both, with their numbers as Python integers."""
+    """Check both options, and return them with their numbers as Python integers."""
     if steps is not None:
         steps = whole_number("steps", steps, 1)
     if save_state is not None and not isinstance(save_state, str):

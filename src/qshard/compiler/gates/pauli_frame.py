@@ -175,7 +175,10 @@ def real_gates(
     absorb: bool,
     most_flips: int,
 ) -> list[stored.RealGate]:
-    """Both the operations and the result run from the end of the circuit towards its start."""
+    """Turn operations into real gates.
+
+    Both the operations and the result run from the end of the circuit towards its start.
+    """
     gates: list[stored.RealGate] = []
     for operation in operations:
         if isinstance(operation, Unitary) and not operation.conditions:

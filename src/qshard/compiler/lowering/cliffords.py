@@ -79,7 +79,10 @@ def _absorb(tableau: CliffordTableau, rows: list[int]) -> Ints:
 
 
 def _unprofitable(operands: Ints, item_bases: Ints, blocks: Ints) -> NDArray[np.bool_]:
-    """For each row, whether its block is better executed. Rotations that may merge count once."""
+    """Tell for each row whether its block is better executed.
+
+    Rotations that may merge count once.
+    """
     rotations = operands[operands[:, KIND] == AXIS]
     grown = rotations[(rotations[:, GROWTH] > 0) & (rotations[:, BLOCK] >= 0)]
     grown = grown[np.argsort(grown[:, BLOCK], kind="stable")]

@@ -46,7 +46,7 @@ class Measurements:
         self._preset.update(map(id, variable.aliased))
 
     def readout(self) -> Readout | None:
-        """None if nothing is measured into a variable."""
+        """Work out which qubit each bit reads, if anything is measured into a variable."""
         if self._is_clear and not self._qubits:
             return None
         declared = [key for key in map(id, self._globals.values()) if key in self._qubits]

@@ -156,7 +156,7 @@ class EtcdLog:
         return entries
 
     def put(self, name: str, data: bytes, twice: bool = False) -> None:
-        """Each member has a copy in any case."""
+        """Store an object once, since each member has a copy in any case."""
         key = self.locate(name)
         self._put(key, self._write_parts(key, data))
 

@@ -124,7 +124,7 @@ class TeamMemory(NamedTuple):
 
 
 def team_memory(team: Team, scratch_doubles: int, buffers: int, doubles: int) -> TeamMemory:
-    """Both parts come from the team's scratch memory, taken as one array."""
+    """Take both parts from the team's scratch memory, as one array."""
     whole = team.scratch(scratch_doubles + -(-buffers * doubles // team.size)).reshape(-1)
     own = team.size * scratch_doubles
     shared = whole[own : own + buffers * doubles]

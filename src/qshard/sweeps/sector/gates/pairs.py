@@ -173,7 +173,7 @@ def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
 
 @checked_cache(64)
 def patterns_of(labels: Labels, order: int, planes: int) -> tuple[Ints, Ints, Ints]:
-    """All patterns, their kinds, and their positions among those of their kind."""
+    """List all patterns, their kinds, and their positions among those of their kind."""
     patterns = np.arange(planes << len(labels))
     qubits = patterns & ((1 << len(labels)) - 1)
     kinds = bit_counts(qubits) * order + labels_of(qubits, labels)
