@@ -9,7 +9,8 @@ from qshard import codec
 from qshard.compiler.gates.mirroring import with_mirrored_sweeps
 from qshard.errors import CorruptionError
 from qshard.model import reference
-from qshard.placement.keeping import with_kept_states
+from qshard.numerics.checksums import arrays_in
+from qshard.placement.keeping import _TABLE_WORDS, with_kept_states
 from qshard.placement.passes import sector_gates
 from qshard.placement.placement import place
 from qshard.rank import keeping
@@ -18,6 +19,7 @@ from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
 from qshard.sweeps.kept import KeptValues
+from qshard.sweeps.sector.gates.direct import DirectSweep
 from tests.rank import test_even_growth as even_growth
 from tests.rank.test_take_over import Relay
 from tests.support import grids
@@ -142,6 +144,33 @@ def test_ranks_keep_no_more_than_the_placement_says(kind, share, tmp_path):
 
     # Parities and labels divide so few amplitudes unevenly.
     assert 0 < max(run_on_mesh(serve, [RANKS])) <= 1.3 * placement.spare_bytes
+
+
+@pytest.mark.parametrize("kind", ["layers", "uccsd", "complex", "irrep"])
+def test_tables_of_kept_states_are_built_in_one_step_and_fit_their_room(
+    kind, monkeypatch, tmp_path
+):
+    (_, params, plan), built = case(kind), []
+
+    def noted(build):
+        return lambda *arguments: built.append(build(*arguments)) or built[-1]
+
+    monkeypatch.setattr(keeping, "_visits", noted(keeping._visits))
+    monkeypatch.setattr(DirectSweep, "_journal_places", noted(DirectSweep._journal_places))
+    without = placed(plan, RANKS, 1)
+    monkeypatch.setattr("qshard.placement.keeping._TABLE_WORDS", _TABLE_WORDS)
+    program = Program(plan, placement := placed(plan, RANKS, 1))
+
+    def serve(mesh):
+        worker = Worker(program, mesh, 1, tmp_path)
+        worker.handle(Evaluate(params, True))
+        count = len(built)
+        worker.handle(Evaluate(params[::-1].copy(), True))
+        assert len(built) == count
+        return sum(table.nbytes for table in arrays_in(built[1::2]))  # Each is built twice.
+
+    assert placement.kept == without.kept
+    assert 0 < max(run_on_mesh(serve, [RANKS])) <= placement.spare_bytes - without.spare_bytes
 
 
 @pytest.mark.parametrize("kind", ["layers", "uccsd"])

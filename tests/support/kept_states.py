@@ -29,7 +29,8 @@ RANKS = 4
 
 
 def keep_small_states(monkeypatch):
-    """Let ranks keep a state of any size, however little it saves."""
+    """Let ranks keep a state of any size, however little it saves and whatever its tables take."""
+    monkeypatch.setattr(keeping, "_TABLE_WORDS", np.zeros((2, 2)))
     monkeypatch.setattr(mirror, "FEWEST_KEPT_BYTES", 0)
     monkeypatch.setattr(keeping, "_LEAST_SAVED", 1e-9)
     monkeypatch.setattr(keeping, "MOVES_TO_KEEP", 0)

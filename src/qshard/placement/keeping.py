@@ -41,6 +41,8 @@ _LEAST_SAVED = 1 / 256
 """Of a vector. Less does not repay building the tables."""
 _MARGIN, _MARGIN_WITH_LABELS = 1.02, 1.5
 """The count of the amplitudes that meet a parity is an estimate. A journal's rows are padded."""
+_TABLE_WORDS = np.array([[30, 12], [6, 10]])
+"""Of a copy's tables and of a journal's, at most, for each row and each column of a rank."""
 _DEVIATIONS = 20
 """In a modulus. Half as many are exceeded by one Gaussian value in 10^22."""
 
@@ -172,6 +174,7 @@ class _Finder:
         remaps = [own for own in actions[moves.start : moves.stop] if isinstance(own, Remap)]
         sent = math.fsum(self._traffic.sent(own, phase).max() / own.vectors for own in remaps)
         doubles = _MARGIN * self._holdings.reached(conditions_at(reached, order))
+        doubles += self._holdings.sides @ _TABLE_WORDS[0]
         layouts = (Keep, order), (Reduce, earlier), (Restore, run.layout)
         upkeep = tuple(kind(kept, layout, reached, order) for kind, layout in layouts)
         return _Keepable(kept, doubles, sent, source, moves, upkeep)
@@ -182,6 +185,7 @@ class _Finder:
         margin = _MARGIN_WITH_LABELS if stored and stored.labels else _MARGIN
         halves = (conditions_at(half + own.reached, one.layout) for half in own.halves)
         doubles = margin * np.sum([*map(self._holdings.reached, halves)], axis=0)
+        doubles += self._holdings.sides @ _TABLE_WORDS[1]
         sent = float(self._traffic.sent(one, phase).max()) / phase.vectors
         return _Keepable(name, doubles, sent, ("forward", position))
 

@@ -50,6 +50,8 @@ class Keeper:
         }
         self._exponents = np.full(len(self._kept), _FIRST_EXPONENT, np.int8)
         """Of the least moduli that this rank has seen to be enough."""
+        self._visits = checked_cache()(_visits)
+        """Building them again would hold up all threads. The spare memory has room for them."""
         self._measured = set[KeptName]()
         self._angles: Floats | None = None
         """Those at which the values were kept, unless some rank lacks its own."""
@@ -113,7 +115,7 @@ class Keeper:
         for values in filter(len, kept.arrays.values()) if mode == RESTORE else ():
             memory_fault_point("memory.kept", values)
         arguments = state.ownership, state.mesh.rank, upkeep.layout, upkeep.reached, upkeep.order
-        for grid, whole in _visits(*arguments):
+        for grid, whole in self._visits(*arguments):
             kept.visit(state.team, state.work.psi, _sliced(grid, whole, part), mode)
 
     def workspace(self, run: PassRange, index: int) -> Workspace:
@@ -155,7 +157,6 @@ class Keeper:
         self._exponents = (np.maximum(used, _FIRST_EXPONENT) + _WIDENING_BITS).astype(np.int8)
 
 
-@checked_cache(3)
 def _visits(
     ownership: Ownership, rank: int, layout: Layout, reached: Parities, order: Layout
 ) -> list[tuple[Grid, KeptRows]]:

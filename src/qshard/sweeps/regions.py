@@ -26,15 +26,23 @@ def regions_of(
     """Yield each grid with only the slice's rows that are `reached`, and its runs of columns."""
     for grid in _grids(work, binding):
         is_row, runs = slice_of(grid, part)
-        if len(rows := np.flatnonzero(is_row & _meeting(grid, reached)[0])):
+        rows = np.flatnonzero(is_row)
+        if reached and len(rows):
+            rows = rows[are_among(*condition_keys(grid._replace(rows=grid.rows[rows]), reached))]
+        if len(rows):
             yield Grid(grid.starts[rows], grid.rows[rows], grid.columns), runs
 
 
 def slice_of(grid: Grid, part: Slice) -> tuple[NDArray[np.bool_], Ints]:
     """Return flags for the grid's rows that are in a slice, and the runs of its columns."""
-    sliced = [(bit, int(bool(bit & part.value))) for bit in units(part.fixed)]
-    is_row, is_column = _meeting(grid, sliced)
-    return is_row, np.flatnonzero(np.diff(is_column, prepend=False, append=False)).reshape(-1, 2)
+    of_columns = part.fixed and part.fixed & int(np.bitwise_or.reduce(grid.columns))
+    is_row = (grid.rows ^ part.value) & (part.fixed ^ of_columns) == 0
+    if not of_columns:
+        return is_row, np.array([[0, len(grid.columns)]])
+    is_column = np.zeros(len(grid.columns) + 2, bool)
+    is_column[1:-1] = grid.columns & of_columns == part.value & of_columns
+    runs = np.flatnonzero(is_column[1:] != is_column[:-1]).reshape(-1, 2)
+    return is_row & bool(len(runs)), runs
 
 
 def _grids(work: "Workspace", binding: Binding) -> Iterator[Grid]:
@@ -59,9 +67,8 @@ def condition_keys(grid: Grid, conditions: Sequence[Condition]) -> tuple[Ints, I
     return rows, columns
 
 
-def _meeting(grid: Grid, conditions: Sequence[Condition]) -> tuple[NDArray[np.bool_], ...]:
-    """Flags for the rows and the columns in which some double meets all conditions."""
-    if not conditions:
-        return np.ones(len(grid.rows), bool), np.ones(len(grid.columns), bool)
-    rows, columns = condition_keys(grid, conditions)
-    return np.isin(rows, columns), np.isin(columns, rows)
+def are_among(keys: Ints, others: Ints) -> NDArray[np.bool_]:
+    """Flag the keys that equal one of the others. `np.isin` takes ten times as long."""
+    rising = np.sort(others)
+    flags: NDArray[np.bool_] = rising.take(rising.searchsorted(keys), mode="clip") == keys
+    return flags

@@ -19,6 +19,7 @@ from qshard.placement.routes import Routes, Transmission
 from qshard.state.layout import Layout, Parities, Pass, Shape
 from qshard.state.ownership import Ownership
 from qshard.state.sector_format import SectorFormat
+from qshard.state.shard_format import GRID_COLUMN_BITS
 from qshard.state.strings import BINOMIALS
 
 ALL_BITS = -1
@@ -63,6 +64,18 @@ class Holdings:
         owners, prefixes, _, row_ones, column_ones, height, width = table.T
         doubles = self.stored.planes * height * width
         return MatrixTable(owners, prefixes, row_ones, column_ones, doubles)
+
+    @cached_property
+    def sides(self) -> Floats:
+        """Count each rank's rows and its columns, over all its grids."""
+        if not (stored := self.ownership.sector):
+            shard = 1 << self.ownership.shard_bits
+            width = min(shard, 1 << GRID_COLUMN_BITS)
+            return np.outer(self.doubles, [1 / width, width / shard])
+        sides = stored.row_bits, stored.column_bits
+        ones = self.matrices.row_ones, self.matrices.column_ones
+        counts = (stored.planes * BINOMIALS[own] for own in zip(sides, ones, strict=True))
+        return np.column_stack([self.by_rank(own / self.matrices.doubles) for own in counts])
 
     def by_rank(self, shares: Floats | float) -> Floats:
         """The doubles of a sector, each weighted by the share of its matrix."""

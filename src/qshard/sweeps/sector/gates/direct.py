@@ -107,6 +107,7 @@ class DirectSweep:
         self._rounds = direct_rounds(binding.ownership, self._vectors)
         held = _holdings_of(binding.ownership)
         self._far_rounds = rounds_between_machines(each, binding.layout, held, self._vectors)
+        self._places = checked_cache()(self._journal_places)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         if (part.value ^ self._ones) & part.fixed & self._fixed:
@@ -179,7 +180,7 @@ class DirectSweep:
     ) -> Callable[[_Half, Floats, int], None]:
         """Return what reduces a round of a packed half, or keeps or restores its partners."""
         journal, columns = work.journal, dict[Hashable, Ints]()
-        whole = _journal_places(self, work.rank, journal.reached) if journal else {}
+        whole = self._places(work.rank, journal.reached) if journal else {}
         for half in (half for half in halves if half.key in whole):
             _, stored, places = whole[half.key]
             is_sliced = len(half.columns) < len(stored)  # Only columns without labels ever are.
@@ -199,7 +200,7 @@ class DirectSweep:
 
         return visit
 
-    def journal_places(self, rank: int, reached: Parities) -> dict[Hashable, _WholeHalf]:
+    def _journal_places(self, rank: int, reached: Parities) -> dict[Hashable, _WholeHalf]:
         """Find the places of each half, by its key, if psi is zero outside `reached`."""
         layout, stored = self._binding.layout, self._binding.format
         flips = self._x & ~stored.column_mask, self._x & stored.column_mask
@@ -267,9 +268,6 @@ class DirectSweep:
                         (matrix.offset, plane, member),
                         (outer | row_strings[widths > 0] << column_bits, chosen),
                     )
-
-
-_journal_places = checked_cache(32)(DirectSweep.journal_places)
 
 
 def _transfer(halves: Sequence[_Half], vectors: int) -> Transfer:
