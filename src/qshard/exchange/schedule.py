@@ -166,17 +166,11 @@ def table_of(blocks: Blocks, starts: Ints, words: Ints) -> Ints:
         return addresses.ravel()
     doubles = blocks.doubles[:, None]
     words = words[:, None] + doubles * np.arange(addresses.shape[1])
-    return submatrix_table(blocks.masks, words, doubles, addresses, blocks.shapes[:, None])
-
-
-def submatrix_table(
-    masks: tuple[int, ...], words: Ints, doubles: Ints, addresses: Ints, shapes: Ints
-) -> Ints:
     table = np.empty(HEADER_WORDS + RECORD_WORDS * addresses.size, np.int64)
-    table[:HEADER_WORDS] = masks
+    table[:HEADER_WORDS] = blocks.masks
     records = table[HEADER_WORDS:].reshape(*addresses.shape, RECORD_WORDS)
     records[..., START], records[..., DOUBLES] = words, doubles
-    records[..., ADDRESS], records[..., STRIDE:] = addresses, shapes
+    records[..., ADDRESS], records[..., STRIDE:] = addresses, blocks.shapes[:, None]
     return table
 
 

@@ -13,6 +13,7 @@ sends only their low bits.
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache, lru_cache
+from itertools import accumulate, product
 from operator import xor
 from typing import NamedTuple
 
@@ -22,6 +23,7 @@ from numpy.typing import NDArray
 from qshard.arithmetic.sector_gates import SectorDirectPass
 from qshard.arrays import Floats, Ints
 from qshard.faults import fault_context
+from qshard.kernels.sector.direct.choosing import choose_strings
 from qshard.kernels.sector.direct.halves import (
     END_COLUMN,
     FIRST_COLUMN,
@@ -35,7 +37,6 @@ from qshard.kernels.sector.direct.halves import (
 )
 from qshard.kernels.sector.direct.partners import turn_partners
 from qshard.kernels.state.residues import KEEP, REDUCE, RESTORE
-from qshard.numerics.bit_tables import parities
 from qshard.numerics.checksums import Checksum, checked_cache
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
@@ -74,7 +75,10 @@ class _Half(NamedTuple):
 
     @property
     def doubles(self) -> int:
-        return int((self.rows[:, END_COLUMN] - self.rows[:, FIRST_COLUMN]).sum())
+        if not len(self.rows):
+            return 0
+        first, last = self.rows[0].tolist(), self.rows[-1].tolist()
+        return int(last[PACKED] + last[END_COLUMN] - last[FIRST_COLUMN] - first[PACKED])
 
     @property
     def threads(self) -> int:
@@ -226,7 +230,7 @@ class DirectSweep:
         )
         rows_with, columns_with = cache(_rows_with), cache(_columns_with)
         for matrix in ownership.matrices_of(rank):
-            for plane, member in np.ndindex(stored.planes, 2):
+            for plane, member in product(range(stored.planes), (0, 1)):
                 pattern = part.value | self._ones ^ (self._x & self._fixed) * member
                 outer = matrix.prefix << shard_bits | plane * stored.imaginary_mask
                 if (outer ^ pattern) & self._fixed & ~local:
@@ -239,6 +243,8 @@ class DirectSweep:
                     )
                     for each in (index, index ^ self._x)
                 )
+                if theirs not in stored.counts:
+                    continue
                 masks = self._fixed | part.fixed, pattern, self._z
                 row_masks = ((each & stored.row_mask) >> column_bits for each in masks)
                 rows, row_signs, labels = rows_with(labelling, matrix.row_ones, *row_masks)
@@ -248,26 +254,29 @@ class DirectSweep:
                 )
                 wanted = labelling.local_label(matrix.prefix)
                 wanted ^= label_of(pattern & local, labelling.columns + labelling.rows)
-                ranges = ends[labels ^ wanted], ends[(labels ^ wanted) + 1]
-                widths = ranges[1] - ranges[0]
-                if theirs in stored.counts and widths.any():
-                    shard = int(stored.shard_of_prefix[(index ^ self._x) >> shard_bits])
-                    offsets = matrix.width * (plane * matrix.height + rows)
-                    row_strings = strings(stored.row_bits, matrix.row_ones)[rows]
-                    table = np.column_stack(
-                        [matrix.offset + offsets, *ranges, widths.cumsum() - widths]
-                    )
-                    yield _Half(
-                        (index, counts[0], counts[1]),
-                        (index ^ self._x, theirs[0], theirs[1]),
-                        ownership.owner_of(shard),
-                        table[widths > 0],
-                        (-row_signs if dot(self._z, outer) else row_signs)[widths > 0],
-                        columns,
-                        column_signs,
-                        (matrix.offset, plane, member),
-                        (outer | row_strings[widths > 0] << column_bits, chosen),
-                    )
+                firsts, stops = ends[labels ^ wanted], ends[(labels ^ wanted) + 1]
+                if not len(filled := (stops > firsts).nonzero()[0]):
+                    continue
+                rows, row_signs, widths = rows[filled], row_signs[filled], (stops - firsts)[filled]
+                table = np.empty((len(rows), PACKED + 1), np.int64)
+                table[:, OFFSET] = matrix.offset + matrix.width * (plane * matrix.height + rows)
+                table[:, FIRST_COLUMN], table[:, END_COLUMN] = firsts[filled], stops[filled]
+                table[:, PACKED] = widths.cumsum() - widths
+                shard = int(stored.shard_of_prefix[(index ^ self._x) >> shard_bits])
+                yield _Half(
+                    (index, counts[0], counts[1]),
+                    (index ^ self._x, theirs[0], theirs[1]),
+                    ownership.owner_of(shard),
+                    table,
+                    -row_signs if dot(self._z, outer) else row_signs,
+                    columns,
+                    column_signs,
+                    (matrix.offset, plane, member),
+                    (
+                        outer | strings(stored.row_bits, matrix.row_ones)[rows] << column_bits,
+                        chosen,
+                    ),
+                )
 
 
 def _transfer(halves: Sequence[_Half], vectors: int) -> Transfer:
@@ -281,11 +290,10 @@ def _rows_with(
     labelling: Labelling, ones: int, fixed: int, pattern: int, z: int
 ) -> tuple[Ints, Floats, Ints]:
     """The places of the rows that have this pattern, their signs, and their other bits' labels."""
-    every = strings(len(labelling.rows), ones)
-    places = np.flatnonzero(every & fixed == pattern)
-    labels = labels_of(every[places] & ~fixed, labelling.rows)
-    order = np.argsort(labels, kind="stable")
-    return places[order], _signs(every[places[order]], z), labels[order]
+    places, chosen, signs = _chosen(strings(len(labelling.rows), ones), fixed, pattern, z)
+    labels = labels_of(chosen & ~fixed, labelling.rows)
+    order = labels.argsort(kind="stable")
+    return places[order], signs[order], labels[order]
 
 
 def _columns_with(
@@ -293,12 +301,14 @@ def _columns_with(
 ) -> tuple[NDArray[np.uint32], Floats, Ints, Ints]:
     """Likewise for columns, with the bounds of their other bits' labels, and their strings."""
     by_label, own = labelling.column_strings(ones), label_of(pattern, labelling.columns)
-    lists = [by_label[label ^ own] for label in range(labelling.order)]
-    places = [np.flatnonzero(every & fixed == pattern) for every in lists]
-    chosen = np.concatenate([every[each] for every, each in zip(lists, places, strict=True)])
-    ends = np.cumsum([0, *map(len, places)])
-    return np.concatenate(places).astype(np.uint32), _signs(chosen, z), ends, chosen
+    lists = (_chosen(by_label[label ^ own], fixed, pattern, z) for label in range(labelling.order))
+    places, chosen, signs = zip(*lists, strict=True)
+    ends = np.array([0, *accumulate(map(len, places))])
+    columns = np.concatenate(places, dtype=np.uint32, casting="unsafe")
+    return columns, np.concatenate(signs), ends, np.concatenate(chosen)
 
 
-def _signs(chosen: Ints, z: int) -> Floats:
-    return 1.0 - 2.0 * parities(chosen & z)
+def _chosen(every: Ints, fixed: int, pattern: int, z: int) -> tuple[Ints, Ints, Floats]:
+    (places, chosen), signs = np.empty((2, len(every)), np.int64), np.empty(len(every))
+    count = choose_strings(every, fixed, pattern, z, places, chosen, signs)
+    return places[:count], chosen[:count], signs[:count]
