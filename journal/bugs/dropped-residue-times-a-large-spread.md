@@ -1,11 +1,27 @@
-# A residue that the compiler drops can move an energy by more than 1e-10
+# A residue that the compiler dropped could move an energy by more than 1e-10
 
-State: open
+State: fixed
 
 **Found by** an independent reader of the grid's proof, a model. Release 0.4.1 gives the same value.
 
-**How it showed.** A circuit opens with `ry(1.9e-11)` on an otherwise empty qubit. Under H = 8 X + Z, with X on that qubit, the energy is off by 1.5e-10. No grid is involved, and `--storage full` gives the same.
+**How it showed.** A circuit opens with `ry(1.9e-11)` on an otherwise empty qubit. Under H = 8 X + Z, with X on that qubit, the energy was off by 1.5e-10. No grid is involved, and `--storage full` gave the same.
 
-**Cause.** The lowering's budget of 2.1e-11 bounds the change of the state, whatever H is. The energy changes by up to twice that times the root of its variance.
+**Cause.** The lowering's budget of 2.1e-11 bounded the change of the state, whatever H was. A mean changes by up to twice that times the operator's spread.
 
-**Not yet tried.** Scale the budget down by the weight of the terms that join the kept part to the dropped one. Scaling it by all of H could cost transpiled molecules their sector.
+**Fix.** `Rules.for_operators` sizes the budgets by the largest of H and the observables, so that a mean moves by at most 3e-11.
+Errors above 1e-13 each are held to the sum of the coefficients' sizes, which no state's spread exceeds. All errors together are held to the root of the sum of their squares, which is the spread of a random state.
+The noise of rebuilding, about 1e-16 a gate, counts only against the terms that flip qubits. A molecule's large terms are diagonal, and would cut the longest transpiled circuit that keeps its sector several times over.
+What does not fit is executed as written. A stored plan keeps its bits, and a run's later analysis is planned for its own observables.
+The test of 500 angles of 9e-16 showed a second fault: the measurement of that noise skipped the one-qubit gates before a qubit's first wider gate. It now takes them.
+
+| Option | Why not |
+| --- | --- |
+| Count only the terms that leave the sector | A tiny move within the sector is dropped too, and a hop of 20 shows it |
+| Hold every error to the sum of sizes | For a sum of 100 that is 1.5e-13 in all. About 18 of 220 transpiled circuits of 8 to 12 qubits remove more, and fewer than 100 quarter turns printed with 14 digits would spend it |
+| Measure the spread at each evaluation | Only a gradient has H psi, and an observable never does |
+
+**Cost.** Of the corpus's first 220 transpiled circuits, 218 have a sector. With sums of sizes from 23 to 300, 6 or 7 of them lose it. All are from Qiskit's levels 2 and 3, whose synthesis errs by up to 5e-12.
+
+**What remains unproven.** For errors below 1e-13 each, the random state's spread stands in for the true one. To pass 1e-10, dozens of them must push one way, in a state whose spread is over three times as large. For noise it takes a diagonal term of size w whose value is uncertain, and about 100,000 / w gates that all err one way.
+
+**Test.** `tests/api/test_removed_errors.py`

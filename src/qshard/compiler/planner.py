@@ -27,7 +27,7 @@ from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.halving import CannotHalveError, Halving
 from qshard.compiler.halving_costs import even_may_pay, half_may_pay, half_pays
-from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
+from qshard.compiler.lowering.angles import Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
 from qshard.compiler.operators.lent_stops import Lender, lender_for
@@ -104,7 +104,7 @@ class Planner:
         self.storage: Storage = "sector" if storage == "even" else storage
         self._must_be_even = storage == "even" and not problem.is_analysed
         self._hasty = hasty
-        self._rules = Rules(strict=strict)
+        self._rules = Rules(strict=strict).for_operators(problem.operators)
         if hasty:
             self.problem, self._flipped = problem, 0
             self.circuit = lower_whole(problem.circuit, self._rules, searches=False)
@@ -384,7 +384,7 @@ def grown_plan(
     problem, screening = start.grown(generators, layers), plan.screening
     assert screening
     require_planner(plan.planner_version)
-    rules = Rules(strict=plan.strict)
+    rules = Rules(strict=plan.strict).for_operators(start.operators)
     earlier = max(screening.parameters - len(start.circuit.parameters), 0)
     first = start.grown(generators[:earlier]).circuit
     added = problem.circuit.gates[len(first.gates) :]
@@ -410,7 +410,8 @@ def grown_plan(
 def _grown_evenly(before: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape) -> Plan:
     """Plan a round with even storage. Its pool keeps the passes of H psi that it had `before`."""
     assert before.screening
-    rules, layout = Rules(strict=before.strict), before.start_layout
+    rules = Rules(strict=before.strict).for_operators(problem.operators)
+    layout = before.start_layout
     full = Shape(shape.qubits, True, 0)
     halving = Halving(problem, circuit, full, rules.for_angles(circuit.angles).share)
     _, even = halving.parity, replace(shape, is_even=True)
@@ -467,7 +468,7 @@ def plan_for(
     halving: Halving | None = None,
     lender: Lender | None = None,
 ) -> Plan:
-    allowance = MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
+    allowance = rules.most * (2 if problem.bra else 1) - circuit.rounding
     if circuit.start:
         circuit = with_normalised_start(circuit)
     plan = Plan(

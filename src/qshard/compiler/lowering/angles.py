@@ -4,13 +4,17 @@ Each is a `scale` times a `base`, which is a numbered expression: 2t and -t/2 sh
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple, TypeGuard
+
+import numpy as np
 
 from qshard.arithmetic.drift import DriftTerm
 from qshard.arithmetic.plan import Plan
+from qshard.arrays import Floats
 from qshard.compiler.lowering.brackets import cancelling_terms, peeled
 from qshard.model.expression import Angle, Expression, add, call, from_linear_form, linear_form
+from qshard.model.pauli import PauliSum
 from qshard.numerics import softmath
 
 CONSTANT = 0
@@ -21,9 +25,12 @@ _QUARTER_SHORTFALL = 6.123233995736766e-17
 _ROUNDING = 1e-15
 _ROUNDING_BUDGET = 1e-11
 _LARGEST_RESIDUE = 1e-13
+"""Of rounding, also of an angle to 14 digits. A larger error is coarse."""
 _RESIDUE_BUDGET = 1e-12
 MOST_ROUNDING = 2.1e-11
 """Both budgets, and that of an opening."""
+_MOST_IN_A_MEAN = 3e-11
+"""An error of the state changes an operator's mean by up to twice its spread times as much."""
 _LARGEST_SPLIT = 32.0
 """Beyond this, multiples of the double nearest to pi drift too far from those of pi."""
 _LARGEST_SUM = 1024.0
@@ -40,6 +47,27 @@ class Rules(NamedTuple):
     """Whether to make no error that grows with an angle or its slope. Structure may stay hidden."""
     share: float = 1.0
     """Of each budget. A derivative multiplies the state's error by its parameter's factor."""
+    most: float = MOST_ROUNDING
+    """By which all that is removed may move the state."""
+    most_coarse: float = MOST_ROUNDING
+    """For the coarse errors of an opening, and again for those of the other gates."""
+    most_with_noise: float = MOST_ROUNDING
+    """For all that is removed, with what the arithmetic of rebuilding hides."""
+
+    def for_operators(self, operators: Sequence[PauliSum]) -> "Rules":
+        """Remove so little that the means of these operators do not show it.
+
+        No state has a larger spread than the sum of the coefficients' sizes, so coarse errors are
+        held to that. The many small ones of rounding are held to the spread of a random state, and
+        the noise of doubles to that of a typical basis state.
+        """
+        sizes = [np.abs(each.coefficients) for each in operators]
+        flipping = [own[each.x != 0] for own, each in zip(sizes, operators, strict=True)]
+        return self._replace(
+            most=_unseen_by(map(_length, sizes)),
+            most_coarse=_unseen_by(2 * math.fsum(each.tolist()) for each in sizes),
+            most_with_noise=_unseen_by(map(_length, flipping)),
+        )
 
     def for_angles(self, angles: Iterable[Angle]) -> "Rules":
         forms = [linear_form(each)[1] for each in angles if isinstance(each, Expression)]
@@ -50,6 +78,14 @@ class Rules(NamedTuple):
 
 
 USUAL_RULES = Rules()
+
+
+def _unseen_by(spreads: Iterable[float]) -> float:
+    return min([MOST_ROUNDING, *(_MOST_IN_A_MEAN / (2 * each) for each in spreads if each)])
+
+
+def _length(sizes: Floats) -> float:
+    return math.sqrt(math.fsum((sizes * sizes).tolist()))
 
 
 def operator_share(plan: Plan, gradient: bool) -> float:
@@ -65,6 +101,11 @@ def curved_angles(angles: Iterable[Angle]) -> tuple[Angle, ...]:
 def steepest_slope(removed: float) -> float:
     """Of an angle, if a derivative is to be off by no more than at an ordinary factor."""
     return _ORDINARY_FACTOR * max(MOST_ROUNDING / removed, 1.0)
+
+
+def coarse_part(error: float) -> float:
+    """Return the error, or zero if rounding explains it."""
+    return error if error > _LARGEST_RESIDUE else 0.0
 
 
 def _is_curved(atoms: Iterable[Expression]) -> bool:
@@ -133,11 +174,16 @@ class AngleTable:
         self._eighths = 0
         self._budgets = rules.share * _ROUNDING_BUDGET, rules.share * _RESIDUE_BUDGET
         self._rounding_left, self._residue_left = self._budgets
+        self._coarse_left = rules.share * rules.most_coarse
 
     @property
     def removed(self) -> float:
         """The total of the errors that have been ignored."""
         return (self._budgets[0] - self._rounding_left) + (self._budgets[1] - self._residue_left)
+
+    @property
+    def _total_left(self) -> float:
+        return max(self.rules.share * self.rules.most - self.removed, 0.0)
 
     @property
     def drift(self) -> tuple[DriftTerm, ...]:
@@ -206,11 +252,16 @@ class AngleTable:
         halves = round(value / math.pi) if abs(value) <= _LARGEST_SPLIT else 0
         return halves if self.may_round(_distance(halves * math.pi, 2 * halves)) else 0
 
-    def may_round(self, error: float) -> bool:
-        """Whether the rounding budget covers this error. If so, the budget is reduced by it."""
-        if not error <= self._rounding_left:
+    def may_round(self, error: float, coarse: float | None = None) -> bool:
+        """Whether the rounding budget covers this error. If so, the budget is reduced by it.
+
+        A sum of errors comes with its `coarse` part.
+        """
+        coarse = coarse_part(error) if coarse is None else coarse
+        if not error <= min(self._rounding_left, self._total_left) or coarse > self._coarse_left:
             return False
         self._rounding_left -= error
+        self._coarse_left -= coarse
         return True
 
     def is_residue(self, value: float, roundings: int = 1) -> bool:
@@ -218,7 +269,7 @@ class AngleTable:
         size = abs(value)
         if size <= roundings * _ROUNDING:
             return self.may_round(size)
-        if size > min(_LARGEST_RESIDUE, self._residue_left):
+        if size > min(_LARGEST_RESIDUE, self._residue_left, self._total_left):
             return False
         self._residue_left -= size
         return True

@@ -18,13 +18,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
-from qshard.compiler.lowering.angles import (
-    MOST_ROUNDING,
-    USUAL_RULES,
-    AngleTable,
-    Rules,
-    exact_quarters,
-)
+from qshard.compiler.lowering.angles import USUAL_RULES, AngleTable, Rules, exact_quarters
 from qshard.compiler.lowering.blocks.rebuilding import rebuild
 from qshard.compiler.lowering.cliffords import TooManyTermsError, remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
@@ -60,13 +54,17 @@ def lower(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
 def _with_other_openings(circuit: Circuit, rules: Rules) -> Iterator[LoweredCircuit]:
     rules = _rules_for(circuit, rules)
     for state, start, rest in replacements(circuit):
-        if state.dropped > rules.share * MOST_ROUNDING:
+        if (
+            state.dropped > rules.share * rules.most
+            or state.coarse > rules.share * rules.most_coarse
+        ):
             continue
-        lowered = lower_whole(replace(circuit, gates=[*start, *rest]), rules)
+        left = rules._replace(most=rules.most - (state.dropped and state.dropped / rules.share))
+        lowered = lower_whole(replace(circuit, gates=[*start, *rest]), left)
         yield replace(lowered, rounding=lowered.rounding + state.dropped)
         parts = primitive_gates(replace(circuit, gates=rest))
         with suppress(NotSparseError):
-            for each in _rebuilt(circuit.qubits, parts, rules, state.whole()):
+            for each in _rebuilt(circuit.qubits, parts, left, state.whole()):
                 lowered = _finished(circuit.qubits, each)
                 yield replace(lowered, rounding=lowered.rounding + state.dropped)
 
@@ -184,7 +182,7 @@ def _rebuilt(
     initial, operations = rebuilt.initial, _merged(rebuilt.operations, angles)
     if given or rebuilt.opening:
         start = rebuilt_start(rebuilt, given or SparseState.basis(0))
-        if not (start and angles.may_round(start.dropped)):
+        if not (start and angles.may_round(start.dropped, start.coarse)):
             return
         parts = primitive_gates(Circuit(qubits, [], start.gates))
         _, _, initial, opening = _candidate(SplitCircuit(qubits, parts, angles, True), True)

@@ -266,7 +266,7 @@ class AxisFollower:
 
     def _return_to_zero(self, qubit: int) -> None:
         """Leave a basis that is a rotation about Z, and so only a phase on |0>."""
-        self._align(qubit, _Z)
+        self._face(qubit, _Z, None)
         direction = axis_before(self._bases[qubit], _Z)
         near = _nearest(direction)
         sign = round(direction[near])

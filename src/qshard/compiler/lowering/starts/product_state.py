@@ -13,6 +13,7 @@ from functools import reduce
 import numpy as np
 
 from qshard.arrays import Ints
+from qshard.compiler.lowering.angles import coarse_part
 from qshard.compiler.lowering.starts.pair_gates import (
     IDENTITY,
     PairGate,
@@ -48,6 +49,8 @@ class ProductState:
     def __init__(self, qubits: int) -> None:
         self.dropped = 0.0
         """A bound on the length of all that was taken for zero."""
+        self.coarse = 0.0
+        """The part of it that rounding does not explain."""
         self._usual_states = _SPARE_STATES
         self._factors = {1 << qubit: SparseState.basis(0) for qubit in range(qubits)}
         """By the mask of their qubits."""
@@ -108,13 +111,17 @@ class ProductState:
     def _negligible(self) -> float:
         return NEGLIGIBLE if self.dropped < BUDGET / 4 else _ROUNDING
 
+    def _drop(self, length: float) -> None:
+        self.dropped += length
+        self.coarse += coarse_part(length)
+
     def _prune(self, mask: int) -> None:
         """Leaves out the states below the rest of the budget, if it covers them all."""
         state, left = self._factors[mask], BUDGET - self.dropped
         is_light = state.weights <= left * left
         if (length := math.sqrt(math.fsum(state.weights[is_light].tolist()))) <= left:
             self._factors[mask] = SparseState(state.states[~is_light], state.amplitudes[~is_light])
-            self.dropped += length
+            self._drop(length)
 
     def _make_real(self, mask: int) -> None:
         """But for one phase, if the budget covers that."""
@@ -127,7 +134,7 @@ class ProductState:
             self._factors[mask] = state._replace(
                 amplitudes=scaled(turned.real.astype(complex), phase)
             )
-            self.dropped += length
+            self._drop(length)
 
     def _collect(self, gate: PairGate) -> None:
         qubit, (a, b, c, d) = max(gate.qubits.bit_length() - 1, 0), gate.matrix
@@ -138,7 +145,7 @@ class ProductState:
 
     def _act(self, mask: int, step: PairGate) -> None:
         self._factors[mask], dropped = self._factors[mask].after(step, self._negligible)
-        self.dropped += dropped
+        self._drop(dropped)
         self._require_sparse(self._factors[mask].size)
 
     def _require_sparse(self, states: int) -> None:
@@ -158,7 +165,7 @@ class ProductState:
             shorter, dropped = state.after(PairGate(1 << qubit, 0, (), matrix), self._negligible)
             if 4 * shorter.size <= 3 * state.size:
                 self._factors[mask], self._waiting[qubit] = shorter, adjoint(matrix)
-                self.dropped += dropped
+                self._drop(dropped)
 
     def _joined(self, qubits: int) -> int:
         """The mask of one factor that has all these qubits."""
@@ -197,7 +204,7 @@ class ProductState:
             for each in parts.values():
                 rebuilt = rebuilt.times(each)
             if (error := _distance(whole, rebuilt)) <= NEGLIGIBLE:
-                self.dropped += error
+                self._drop(error)
                 for part, each in parts.items():
                     length = math.sqrt(math.fsum(each.weights.tolist()))
                     self._factors[part] = each._replace(amplitudes=each.amplitudes * (1 / length))

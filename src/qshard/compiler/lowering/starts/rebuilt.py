@@ -22,6 +22,7 @@ class RebuiltStart(NamedTuple):
 
     gates: list[Gate]
     dropped: float
+    coarse: float
 
 
 def rebuilt_start(rebuilt: Rebuilt, given: SparseState) -> RebuiltStart | None:
@@ -33,7 +34,7 @@ def rebuilt_start(rebuilt: Rebuilt, given: SparseState) -> RebuiltStart | None:
         gates = conserving_gates(state)
     except NotSparseError:
         return None
-    return None if gates is None else RebuiltStart(gates, state.dropped)
+    return None if gates is None else RebuiltStart(gates, state.dropped, state.coarse)
 
 
 def _in_pairs(rotations: list[SymbolicRotation]) -> Iterator[SymbolicRotation]:
