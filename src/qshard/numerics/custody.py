@@ -96,10 +96,11 @@ class Custody:
     @contextmanager
     def resting(self) -> Iterator[None]:
         """Enclose a sweep or a wait, during which no watched value may change."""
+        place = len(self._checksums)
         self.add(checksum := ValueChecksum("eigensolver's numbers", self._changing))
         yield
         checksum.check()
-        self._checksums.remove(checksum)
+        del self._checksums[place]
 
     def check(self) -> None:
         for checksum in self._checksums:
