@@ -13,6 +13,24 @@ A save inside a leg was left out: users who need one can give more times.
 
 **It shares the planner of losses.** A storage that holds H psi, a stored state and a second circuit was needed there already.
 
+## Errors that imaginary time grows
+
+An error grows at most as the storage's lowest state does, by exp(-E0 t), and the state by exp(`log_norm`). Their ratio g never falls. It ends at one over the start's overlap with the lowest state, or grows without end.
+So a row's error is at most g - 1 times what was put in: 1e-15 for rounding, what the compiler removed from the start, and what it removed from H, divided by the rate of growth. Observables multiply it by their sizes.
+The row of [the bug](bugs/imaginary-time-grows-rounding.md) at the time 3 shows that rounding had put in 2.5e-17.
+
+| Option | Outcome |
+| --- | --- |
+| E0 from the proven interval | It is -8.5 for a Hubbard chain whose E0, without the constant, is -5.95. That would end a sound cooling near the time 4. It is still tried first, since it is free |
+| A twin with a planted error | Not built. It doubles the time, and adds a vector to memory and to each save. A random error also meets the lowest state by only one over the root of the size, whereas real rounding lies where the amplitudes are |
+| **E0 by Lanczos's method from a random vector** | Chosen. It needs only psi and lam. E0 must be right to 1/t, which takes about 10 sqrt(t × width) steps without any gap. One estimate serves until four times its time, and is stored with the state |
+
+The field of the bug stops at the time 0.8. A Heisenberg chain of 8 in its highest spin stops at 2, with its last row right to 3e-15. H4 and water from Hartree-Fock go on to the time 30, and a Néel state to 400.
+The price is needless stops: the bound takes all rounding to point at the lowest state. So a start whose overlap with it is below about 1e-5 stops too, or below 1e-3 beside an observable of size 100.
+Each segment now ends by zeroing the stored states that H cannot reach, so that the estimate may leave them out.
+
+A leg to the time 2,000 had not ended after ten minutes. Each trip searched the request's list of checksums from its front, so a long leg took quadratic time. It now deletes by position.
+
 ## Circuits that start from a stored state
 
 **Both sweeps begin and end in the resting layout**, where the start is held as a loss's last target. A step copies it to psi, and after the adjoint subtracts it, so the distance from the start is checked as strictly as for a basis state.

@@ -9,7 +9,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
-- [A residue that the compiler drops can move an energy by more than 1e-10](dropped-residue-times-a-large-spread.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
@@ -20,7 +19,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
-- [Imaginary time let rounding grow into a lower state, in silence](imaginary-time-grows-rounding.md)
 - [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
 - [Nothing said that a cold start needs room for a third copy](ledger-cold-start-needs-a-third-copy.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
@@ -308,6 +306,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A run stays crowded, and short of spare memory, after its machine returns](crowded-run-stays-short-of-spare-memory.md)
 - [A state that was made from another forgot its orbitals](derived-states-forgot-their-orbitals.md)
 - [Spin couplings, and digits from the left, gave other starts](determinants-of-other-programs.md)
+- [A residue that the compiler dropped could move an energy by more than 1e-10](dropped-residue-times-a-large-spread.md)
 - [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
 - [A backup from just after a cluster's first run passed for an empty ledger](early-backup-of-etcd-passed-for-empty.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
@@ -373,6 +372,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
 - [Nearly cylindrical orbitals gave a Δ state for Σ, and moved close levels](higher-states-with-nearly-cylindrical-orbitals.md)
 - [Calls to a name whose lookup hangs took every thread](hung-lookup-takes-every-thread.md)
+- [Imaginary time let rounding grow into a lower state, in silence](imaginary-time-grows-rounding.md)
 - [`cluster import` called a damaged run copied](import-calls-a-damaged-run-copied.md)
 - [`cluster import` drained the nodes of the running cluster](import-drains-nodes.md)
 - [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)

@@ -163,14 +163,37 @@ def test_a_run_refuses_another_question(changes, quench, cluster):
         qshard.evolve(**given | changes, run=quench.run, cluster=cluster)
 
 
-def test_imaginary_time_warns_of_a_state_that_has_grown_from_rounding(cluster, caplog):
+@pytest.mark.parametrize("constant", [0.0, -300.0])
+def test_imaginary_time_stops_before_a_row_that_rounding_has_spoiled(constant, cluster, tmp_path):
     highest = qshard.CircuitBuilder(2).h(0).h(1).build()
-    field = qshard.PauliSum.from_terms([(5.0, "X0"), (1.0, "X1")])
-    qshard.evolve(neel(4), HUBBARD, [1.0, 100.0], imaginary=True, cluster=cluster)
-    assert "rounding" not in caplog.text
-    found = qshard.evolve(highest, field, [1.0, 10.0, 11.0], imaginary=True, cluster=cluster)
-    assert found.energies[0] == pytest.approx(6, abs=1e-10) and found.energies[1] < 0
-    assert "at the time 10 has grown" in caplog.text and "rounding" in caplog.text
+    field = qshard.PauliSum.from_terms([(5.0, "X0"), (1.0, "X1")]) + constant
+    for _ in range(2):
+        with pytest.raises(InputError, match="at the time 3, rounding errors"):
+            qshard.evolve(
+                highest, field, [0.5, 3, 10], imaginary=True, run=tmp_path / "r", cluster=cluster
+            )
+        kept = qshard.read_evolution(tmp_path / "r", cluster=cluster)
+        assert kept.energies == pytest.approx([6 + constant], abs=1e-10)
+
+
+def test_a_chain_s_highest_spin_stays_right_in_every_row_that_is_kept(cluster, tmp_path):
+    bonds = [(0.25, f"{p}{k} {p}{k + 1}") for k in range(7) for p in "XYZ"]
+    builder, times = qshard.CircuitBuilder(8), np.arange(1, 20) / 2
+    for qubit in range(8):
+        builder.ry(1.1, qubit)
+    given = builder.build(), qshard.PauliSum.from_terms(bonds), times
+    with pytest.raises(InputError, match="another spin"):
+        qshard.evolve(*given, imaginary=True, run=tmp_path / "r", cluster=cluster)
+    kept = qshard.read_evolution(tmp_path / "r", cluster=cluster)
+    assert len(kept.times) >= 3
+    assert kept.log_norms == pytest.approx(-1.75 * kept.times, abs=1e-10)
+    assert abs(np.array([kept.energies - 1.75, kept.overlaps - 1])).max() < 1e-10
+
+
+def test_a_start_that_overlaps_the_lowest_state_cools_for_long(cluster, tmp_path):
+    found = qshard.evolve(neel(4), HUBBARD, [1, 60, 100], SPIN, imaginary=True, cluster=cluster)
+    lowest = qshard.exact(HUBBARD, run=tmp_path / "exact", cluster=cluster).energies[0]
+    assert found.energies[1:] == pytest.approx([lowest] * 2, abs=1e-10)
 
 
 def test_the_command_gives_the_same(quench, tmp_path):

@@ -15,7 +15,6 @@ from qshard.api.connection import (
     Resources,
     RunLike,
     connected,
-    log,
     run_name,
     run_ref,
     started,
@@ -48,8 +47,6 @@ from qshard.rank.loss_terms import TargetState
 
 _MOST_TIMES, _LONGEST_PHASE = 20_000, 1e9
 """The times travel with every entry of the ledger."""
-_LEAST_PART = 1e-10
-"""The accuracy of a start's amplitudes."""
 
 
 class Evolution(ResultAtStep, frozen=True, eq=False):
@@ -98,7 +95,8 @@ def evolve(
         times: They are reached in the given order. Each is one step of the run.
         observables: Operators by name.
         run: A directory, or with `cluster` a name. Without one, nothing is kept.
-        imaginary: Apply exp(-Ht) instead, and normalise the state.
+        imaginary: Apply exp(-Ht) instead, and normalise the state. The run fails before a time
+            at which rounding may have grown to 1e-10, since the start lacks the lowest state.
         step: A circuit that is applied instead, such as one step of Trotter's formula. The times
             then count how often.
         spin_order: Of the qubits, if neither the state nor the operators show it.
@@ -141,21 +139,7 @@ def evolve(
             )  # fmt: skip
             detach_from(connection, events) if detach else follow(connection, events, on_step)
             found = evolution_of(connection, connection.client.snapshot(events.run))
-        if imaginary:
-            _warn_of_grown_errors(found)
         return found if run is not None else replace(found, run=None)
-
-
-def _warn_of_grown_errors(found: Evolution) -> None:
-    """A part of the start with the energy E and the length a has the length a exp(-Et) later."""
-    log_parts = found.log_norms + found.times * found.energies
-    if len(doubtful := np.flatnonzero(log_parts < np.log(_LEAST_PART))):
-        log.warning(
-            "warning: the state at the time %g has grown from a part of the start of only about "
-            "%.0e, which may be rounding. A start that is orthogonal to lower states does not stay "
-            "so, and earlier times may be affected too. exact finds a state of one spin or irrep.",
-            *(found.times[doubtful[0]], np.exp(log_parts[doubtful[0]])),
-        )
 
 
 def read_evolution(run: RunLike, *, cluster: Cluster = None) -> Evolution:

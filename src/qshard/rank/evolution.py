@@ -18,6 +18,7 @@ from qshard.rank.algebra.operators import Operators
 from qshard.rank.algebra.states import begin_checksum, make_noise, make_target, trip_after_gates
 from qshard.rank.algebra.trips import LAM, PSI
 from qshard.rank.evolution_legs import Arrival, Leg, Reached
+from qshard.rank.grown_errors import with_errors_bounded
 from qshard.rank.health import expect
 from qshard.rank.requests import Outcome
 from qshard.rank.state import LocalState
@@ -54,6 +55,10 @@ def travel(state: LocalState, leg: Leg) -> Outcome:
         _turn(operators, leg.until - origin.time)
     reached = replace(origin, time=leg.until, digest=digests[PSI], log_norm=log_norm)
     state.keep(_WHAT, reached)
+    if evolution.is_imaginary and leg.until > origin.time:
+        _keep_state(operators)
+        reached = state.keep(_WHAT, with_errors_bounded(operators, reached))
+        _take_state(operators, 1.0)
     energy, row = _observe(operators, phase, log_norm) if leg.observes else (None, None)
     state.point = np.zeros(0), np.array([origin.start_phase + phase]), True
     return Outcome(energy=energy, data=codec.encode(Arrival(reached, row)))
@@ -104,7 +109,9 @@ def _cool(operators: Operators, time: float) -> float:
         length = state.keep(_WHAT, math.sqrt(_add_series(operators, part * _half_width(operators))))
         time, log_norm = time - part, log_norm + (softmath.log(length) - part * lowest)
         state.keep(_WHAT, (time, log_norm))
-        _take_state(operators, 1 / length)
+        trip = operators.trip()  # Rounding would also grow in states that H cannot reach.
+        trip.write(PSI, trip.project(trip.combine([(1 / length, trip.read(_STATE))])))
+        trip.run()
     return log_norm
 
 

@@ -15,6 +15,9 @@ class Reached(Struct, frozen=True):
     start_phase: float = field(name="start_phase")
     log_norm: float = field(name="log_norm")
     """In imaginary time, the logarithm of the length that the state would have."""
+    floor: float = field(name="floor", default=0.0)
+    horizon: float = field(name="horizon", default=0.0)
+    """Up to this imaginary time, `floor` stands for the storage's lowest energy."""
 
 
 class Leg(Struct, frozen=True, eq=False):

@@ -93,13 +93,23 @@ def make_noise(state: LocalState) -> Operators:
         state.scan(clear, vector)
     operators = Operators(state, {}, 0.0)
     state.custody.watch(operators.digests)
-    trip = operators.trip()
-    square = trip.dot(noise := trip.random(_PROOF_SEED), noise)
-    trip.run()
-    trip = operators.trip()
-    trip.write(PSI, trip.combine([(1 / math.sqrt(square()), trip.random(_PROOF_SEED))]))
-    trip.run()
+    write_noise(operators, within_span=False)
     return operators
+
+
+def write_noise(operators: Operators, *, within_span: bool) -> None:
+    """Write a fixed random unit vector to psi."""
+
+    def noise_of(trip: VectorTrip) -> HeldVector:
+        noise = trip.random(_PROOF_SEED)
+        return trip.project(noise) if within_span else noise
+
+    trip = operators.trip()
+    square = trip.dot(noise := noise_of(trip), noise)
+    trip.run()
+    trip = operators.trip()
+    trip.write(PSI, trip.combine([(1 / math.sqrt(square()), noise_of(trip))]))
+    trip.run()
 
 
 def trip_after_gates(state: LocalState, digests: dict[int, int]) -> tuple[VectorTrip, HeldVector]:
