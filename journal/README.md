@@ -155,6 +155,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [many-machines.md](many-machines.md) | A leader of thousands of machines |
 | | [fault-evidence.md](fault-evidence.md) | Counting one fault once, and timing without dates |
 | | [record-0.5.0.md](record-0.5.0.md) | An independent record of clients under faults, on four ledgers |
+| | [record-0.5.0-tests.md](record-0.5.0-tests.md) | An independent verdict on each test that changed, and why replanned runs got other bits |
 | | [slow-machines.md](slow-machines.md) | Finding a slow machine, and when to leave it out |
 | | [damage-checks.md](damage-checks.md) | Damage in memory |
 | | [repeating-work.md](repeating-work.md) | Audits, which find a machine with a lasting defect |

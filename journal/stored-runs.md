@@ -69,3 +69,15 @@ Nothing is forced when a test goes on with it. The clusters lost power inside a 
 
 Lists of the wanted passes, written for each format, had missed two kinds that 0.3.0 already stored: `LocalSpinPass` and `SubtileGroups`. `test_stored_kinds.py` now walks the stored types instead.
 It fails for a record that is in no run, and for a field that no run sets, unless that is on its list of known gaps.
+
+## Pinning release 0.5.0
+
+Five trainings, a CASSCF, two simulations, eight runs that programs began and three clusters hold format 7, in about 4 MB. Each training has several of the new things, since each costs four tests.
+The third cluster is a store in a folder. Its `reserve` of 16 MiB does not pack, and is left out: a store makes it again.
+
+A run that starts from a stored state names that state's run by its full path. No earlier run held a path, and one from the machine that stored it would open nowhere else.
+A cluster knows runs by name, but would have hidden the form that users of folders have. So `tests/compat/programs.py` stores and continues these runs in a mount namespace, at `/mnt`.
+An evolution's steps are its times, so it is stored with a rank held in its fourth step, and interrupted.
+
+Seven new fields are in no run, and are on the list of known gaps. Most last only while a fault is being handled, as an audit's doubt does.
+The test of the specification had never met a phase with a space in its name.

@@ -15,6 +15,7 @@ from tests.support.etcd import eventually
 from tests.support.programs import require_programs
 
 LEDGERS = "directory", "etcd"
+FIRST_WITH_A_STORE = 7
 RUNS = {
     1: ("real-adam", "complex-sgd"),
     2: ("sector-adam", "adapt-sector-sweep"),
@@ -22,11 +23,16 @@ RUNS = {
     4: ("adapt-settling", "drift-sector"),
     5: ("states-orbitals", "half"),
     6: ("relaxed-water", "adam-from-zero"),
+    7: ("lent-grid", "product-shears"),
 }
 """By format. The first was at its `stored_steps`, on the way to its `steps`.
 Since format 5 it has a checkpoint in the next step, and the second has unequal shares."""
 FOLDER_MARK = "@FOLDER@"
 """Stands for the cluster's folder in the stored cluster file."""
+
+
+def ledgers_of(number):
+    return *LEDGERS, *["store"] * (number >= FIRST_WITH_A_STORE)
 
 
 def archive_of(number, ledger):

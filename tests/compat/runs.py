@@ -1,7 +1,7 @@
 """The runs that releases stored, and how to read a run without qshard's own readers.
 
 Release 0.1.0 (efa06bf) wrote format 1, release 0.2.0 (d89085f) format 2, and 4f6ec22 format 3.
-Formats 4 to 6 were stored by the last commits that changed their folders' runs.
+Formats 4 to 7 were stored by the last commits that changed their folders' runs.
 """
 
 import hashlib
@@ -25,9 +25,10 @@ from qshard.model.expression import linear_form
 from tests.support.clusters import steps_in
 from tests.support.commands import qshard_json
 
-FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in range(1, 7)}
+FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in range(1, 8)}
 REPLANNED_FILE = FOLDERS[4] / "replanned.json"
-"""Each growing run's generators, energies and digests, once release 0.3.0 had replanned it."""
+"""Each growing run's generators, energies and digests, once release 0.3.0 had replanned it.
+Where today's planner makes other steps, the `later_digests` are those of release 0.5.0."""
 ENVELOPE_BYTES = 40
 
 
@@ -212,6 +213,27 @@ _FIFTH = "../../format-5/inputs/"
 TRAININGS["strips-borrowing"] = Training(
     _train(_FIFTH + "doubles-16", _FIFTH + "eight.fcidump", _SECTOR), 4, 2, 4, 6, "strips"
 )
+_GRID = "--rounding grid"
+_LOSS = "--variance 0.25 --energy-weight 0.5 --fidelity 2:../../format-2/runs/sector-adam"
+_NATURAL = "--optimizer natural --metric-shift 0.1 --metric-tolerance 1e-13 --metric-products 40"
+_EVEN, _SPARE = f"--storage even {_GRID}", "--spare-memory-gib 0.01"
+
+
+def _seventh(command, forced="", ranks=2, stored_steps=2, steps=4):
+    return Training(command, ranks, stored_steps, steps, 7, forced)
+
+
+TRAININGS |= {
+    "loss-natural": _seventh(_train(_first("sector"), _SEVEN, f"{_LOSS} {_NATURAL} {_NEVER}")),
+    "lent-grid": _seventh(
+        _train("ladder-14", _SEVEN, f"{_GRID} {_SPARE} {_NEVER}"), "lent grid", 4
+    ),
+    "even-grid": _seventh(f"solve h2o --ansatz uccsd {_EVEN}", "rotated direct grid"),
+    "product-shears": _seventh(f"solve h2o --ansatz lucj {_SECTOR} {_GRID}", "product grid"),
+    "adapt-even": _seventh(
+        f"solve {_SEVEN} --no-exact --ansatz adapt {_EVEN}", "rotated grid", 2, 3, 5
+    ),
+}
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
 
 _WATER = "water.xyz --basis 6-31g --active-space 8,8"
@@ -224,6 +246,12 @@ SEARCHES = {
     "exact-bounded": Training(f"exact ../../format-5/inputs/{_WATER} --vectors 4", 2, 3, format=6),
     "exact-unsaved": Training(
         f"exact {_UNEVEN_WATER} --irrep A1 --vectors 4 --save-state never", 2, 3, format=6
+    ),
+    "exact-orbitals": Training(
+        "exact h2o --active-space 6,5 --optimize-orbitals --states 2 --weights 0.75,0.25",
+        ranks=2,
+        stored_steps=85,
+        format=7,
     ),
 }
 """Each was stopped at its `stored_steps`, and went on to its end."""
@@ -243,6 +271,7 @@ SIMULATE = {
     "--shots 40 --seed 4",
     6: f"simulate {_first('deep.qasm')} --params halved.params --amplitudes 2,75,509 "
     "--shots 40 --seed 5",
+    7: "simulate phases-9.qasm --params phases-9.params --amplitudes 3,74,508 --shots 40 --seed 6",
 }
 SIMULATIONS = {
     "simulation-finished": 1,
@@ -257,6 +286,8 @@ SIMULATIONS = {
     "staged-simulation-interrupted": 5,
     "proved-simulation-finished": 6,
     "proved-simulation-interrupted": 6,
+    "merged-simulation-finished": 7,
+    "merged-simulation-interrupted": 7,
 }
 """With their formats."""
 
@@ -378,7 +409,7 @@ def assert_as_expected(name, moment, *run, read=read_by_commands):
         assert texts[0] == texts[1], f"{key} of {name}: {texts[0]} instead of {texts[1]}"
 
 
-def assert_as_replanned(name, found):
+def assert_as_replanned(name, found, has_former_steps=False):
     """Check for the energies that release 0.3.0 got after the same `resume --replan`, and the bits.
 
     The energies are checked to rounding first. If only the digests fail, see whether the planner
@@ -393,7 +424,8 @@ def assert_as_replanned(name, found):
     close = len(wanted) if name in TRAININGS else 12
     np.testing.assert_allclose(energies[:close], wanted[:close], rtol=0, atol=1e-10)
     np.testing.assert_allclose(energies, wanted, rtol=0, atol=1e-5)
-    for key, digest in released["digests"].items():
+    later = {} if has_former_steps else released.get("later_digests", {})
+    for key, digest in (released["digests"] | later).items():
         text = json.dumps(found[key], sort_keys=True)
         assert hashlib.sha256(text.encode()).hexdigest()[:16] == digest, f"{key} of {name}: {text}"
 
@@ -416,7 +448,8 @@ def _chosen(run):
 
 
 def simulation_key(number):
-    return ["", "sector-", "flipped-", "deep-", "staged-", "proved-"][number - 1] + "simulation"
+    prefixes = "", "sector-", "flipped-", "deep-", "staged-", "proved-", "merged-"
+    return f"{prefixes[number - 1]}simulation"
 
 
 def simulation_outcome(number, run, ranks):

@@ -22,17 +22,26 @@ from functools import partial
 from pathlib import Path
 
 from tests.compat import (
+    clusters,
     drift_inputs,
     growing,
     halved_inputs,
     inputs,
     irrep_inputs,
+    lent_inputs,
+    programs,
     rotated_inputs,
     runs,
     sector_inputs,
     start_inputs,
 )
 from tests.support.commands import QSHARD, qshard
+
+_WRITERS = (
+    *(inputs, sector_inputs, irrep_inputs, drift_inputs),
+    *(rotated_inputs, halved_inputs, lent_inputs),
+)
+"""Of each format's inputs."""
 
 
 def store_training(name):
@@ -70,6 +79,12 @@ def store_growing_run(number, name):
         return {"stored": runs.outcome(run), "resumed": runs.outcome(copy)}
 
 
+def store_programs(folder):
+    with tempfile.NamedTemporaryFile() as file:
+        clusters.call_in_namespaces(programs.store, folder, file.name)
+        return json.load(file)
+
+
 def interrupt_simulation(number, run):
     options = "--run", run, "--ranks", "4", "--threads", "1"
     command = *QSHARD, *runs.SIMULATE[number].split(), *options
@@ -87,8 +102,7 @@ def main(number):
     socket.sethostname("example")
     (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True, exist_ok=True)
     if not runs.inputs(number).exists():
-        writers = inputs, sector_inputs, irrep_inputs, drift_inputs, rotated_inputs, halved_inputs
-        writers[number - 1].write_inputs(runs.inputs(number))
+        _WRITERS[number - 1].write_inputs(runs.inputs(number))
     if number == 3:
         start_inputs.write_inputs(runs.inputs(number))
     file = folder.with_name("expected.json")
@@ -106,6 +120,8 @@ def main(number):
         interrupt_simulation(number, folder / f"{key}-interrupted")
     if number == 1 and "python" not in expected:
         expected["python"] = store_python_run()
+    if number == programs.FORMAT:
+        expected |= store_programs(folder)
     lines = (f"{json.dumps(name)}: {json.dumps(value)}" for name, value in expected.items())
     file.write_text("{\n" + ",\n".join(lines) + "\n}\n")
 

@@ -157,7 +157,8 @@ def test_every_stored_field_and_tag_is_specified():
         entry = runs.newest_entry(run)
         vectors = [*entry.get("other_vectors", {}).values()]
         stored |= {*keys_and_tags([*objects, entry | {"steps": None, "other_vectors": vectors}])}
-    assert stored - set(re.findall(r"[`.](\w+)`", page)) == set()
+    numberless = {re.sub(r" \d+$", " N", each) for each in stored}
+    assert numberless - set(re.findall(r"[`.](\w+(?: \w+)?)`", page)) == set()
 
 
 def test_a_stored_cluster_s_own_files_are_as_specified(tmp_path):

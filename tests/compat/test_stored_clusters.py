@@ -2,11 +2,12 @@
 
 import pytest
 
-from tests.compat import clusters, forked_cluster
+from tests.compat import clusters, forked_cluster, runs
 
 
-@pytest.mark.parametrize("number", clusters.RUNS)
-@pytest.mark.parametrize("ledger", clusters.LEDGERS)
+@pytest.mark.parametrize(
+    ("ledger", "number"), [(each, n) for n in runs.FOLDERS for each in clusters.ledgers_of(n)]
+)
 def test_a_stored_cluster_goes_on_by_itself(number, ledger, tmp_path):
     file = clusters.unpack(number, ledger, tmp_path)
     clusters.call_in_namespaces(clusters.start_and_check, number, file)

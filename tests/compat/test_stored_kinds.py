@@ -20,51 +20,33 @@ from qshard.storage.history import StoredAnswer
 from qshard.storage.manifest import RunEntry
 from tests.compat import clusters, runs
 
-KINDS_SINCE_THE_LAST_RELEASE = {"client", "evolve", "spectrum"}
-ROOTS = (
-    *(EvolutionRecord, EvolutionSettings, LossTerms, StoredAnswer),
-    *(ResponseRecord, ResponseSettings),
-    *(Plan, Problem, RunEntry, SearchRecord, Trial),
-)
+DATA = {
+    "exact": SearchRecord,
+    "simulate": Trial,
+    "evolve": EvolutionRecord,
+    "spectrum": ResponseRecord,
+}
+SETTINGS = {"train": LossTerms, "evolve": EvolutionSettings, "spectrum": ResponseSettings}
+ROOTS = *DATA.values(), *SETTINGS.values(), Plan, Problem, RunEntry, StoredAnswer
 NEVER_STORED = """
     Activity.coordinator Activity.ranks Correlators DensityPass Phase.spin_order Plan.analysis
     Problem.bra Problem.density_matrices Problem.is_transition
-    Problem.has_variance Problem.orbitals Problem.reduced Process
+    Problem.has_variance Problem.orbitals Problem.reduced Process LossForm.products
 """
-"""Only requests that store nothing have these, or a running leader's status."""
+"""Only requests that store nothing have these, a leader's status, or the planner's input."""
 ALWAYS_AT_THEIR_DEFAULTS = """
     Activity.message AdaptLimits.batch AdaptLimits.max_angles AdaptLimits.pool_gain
-    AdaptLimits.pool_gradient Eigenvalue.spin_squared ElectronPass.charges ElectronPass.frame
-    ElectronPass.modes Growth.has_converged Growth.is_last OptimizerSettings.beta2
-    OptimizerSettings.epsilon OptimizerSettings.patience OptimizerSettings.perturbation
-    OptimizerState.stalled OptimizerState.trials_on_estimates Ownership.home
-    Recurrence.cycle RotatedRowsPass.overwrites RunSpec.labels RunSpec.origin Screening.negated
-    SearchProgress.is_finished SearchProgress.penalty_weight SearchProgress.warm_estimate
-    Space.irrep Start.known StoredEvent.nodes StoredEvent.seconds
+    AdaptLimits.pool_gradient Audit.deferred Audit.doubt Audit.is_interim Checkpoint.earlier_seconds
+    ElectronPass.charges ElectronPass.frame ElectronPass.modes Growth.has_converged Growth.is_last
+    OptimizerSettings.beta2 OptimizerSettings.epsilon OptimizerSettings.patience
+    OptimizerSettings.perturbation OptimizerState.stalled OptimizerState.start
+    OptimizerState.trials_on_estimates Ownership.home Recurrence.cycle RotatedRowsPass.overwrites
+    Rounding.angle RunSpec.origin Screening.negated SearchProgress.penalty_weight
+    SearchProgress.warm_estimate SearchRecord.is_provisional Space.irrep Start.known
+    StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
-SINCE_THE_LAST_RELEASE = """
-    Audit.deferred Audit.is_interim
-    LossForm LossTerms Manifest.optimizer_owner OptimizerSettings.metric_products
-    OptimizerSettings.metric_shift OptimizerSettings.metric_tolerance Plan.loss PlannedLoss
-    Problem.loss RunEntry.answers Series.page_rows StoredAnswer StoredSpan StoredVector
-    TargetState
-    EvolutionForm EvolutionRecord EvolutionSettings Plan.evolution PlannedEvolution
-    Problem.evolution Problem.observables Reached
-    Image ImageRoute ChainLink Plan.response PlannedResponse Problem.response ResponsePart
-    ResponseRecord ResponseSettings RunEntry.other_plans Origin Plan.origin Problem.origin
-    EigenSearch.weights PastMoves SearchRound SearchProgress.round Start.kept
-    Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
-    RunEntry.audit Checkpoint.earlier_seconds SearchRecord.is_provisional
-    CountedModes LentPass LentStop Plan.is_mirrored Checkpoint.spare_bytes
-    MergedRotations SectorShearPass
-    Phase.roundings Plan.grid PlannedGrid Point.rounding_bound Rounding StepRecord.rounding_bound
-    StepRecord.wire_bytes
-    Screening.rounds
-    RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
-    Plan.doubles_own_terms Plan.product ProductStart SpinFactor
-    Screening.level Screening.takes_even
-"""
+SINCE_THE_LAST_RELEASE = "EvolutionForm.is_imaginary"
 """Only a release stores runs, so the next one must store some with these."""
 
 
@@ -96,10 +78,9 @@ def records_of(run):
     roots = [entry, codec.decode(codec.encode(runs.stored_object(run, "problem")), Problem)]
     if run.name not in runs.RETIRED:
         roots.append(codec.decode(codec.encode(runs.stored_object(run, "plan")), Plan))
-    if entry.spec.kind == "exact":
-        roots.append(SearchRecord.of(entry))
-    if entry.spec.kind == "simulate" and entry.data:
-        roots.append(codec.decode(entry.data, Trial))
+    for stored, types in (entry.data, DATA), (entry.spec.settings, SETTINGS):
+        if stored and entry.spec.kind in types:
+            roots.append(codec.decode(stored, types[entry.spec.kind]))
     return records_in(roots)
 
 
@@ -123,7 +104,7 @@ def encoded(value):
 @pytest.fixture(scope="module")
 def records(tmp_path_factory):
     folders = [*runs.stored_runs().values()]
-    for number in 5, 6:
+    for number in 5, 6, 7:
         clusters.extract(number, "directory", folder := tmp_path_factory.mktemp("cluster"))
         folders += [folder / "cluster-data/ledger/runs" / name for name in clusters.RUNS[number]]
     return [record for run in folders for record in records_of(run)]
@@ -131,7 +112,7 @@ def records(tmp_path_factory):
 
 def test_every_kind_of_job_is_stored(records):
     stored = {entry.spec.kind for entry in records if isinstance(entry, RunEntry)}
-    assert stored == set(KINDS) - KINDS_SINCE_THE_LAST_RELEASE
+    assert stored == set(KINDS)
 
 
 def test_every_record_is_stored_and_each_field_with_another_value_than_its_default(records):

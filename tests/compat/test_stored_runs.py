@@ -2,9 +2,10 @@
 
 Those with retired passes, and growing ones of earlier planners, go on closely once planned anew.
 The growing ones then have the circuit and the bits that release 0.3.0 gets if it plans them anew,
-or 0.4.1 for those of a later format.
+or 0.4.1 for those of a later format. Three have those bits only with that planner's steps.
 """
 
+import os
 import shutil
 
 import numpy as np
@@ -13,7 +14,7 @@ import pytest
 from qshard import InputError, load_molecule, trained_circuit
 from qshard.chemistry import jordan_wigner
 from qshard.model import reference
-from tests.compat import growing, runs
+from tests.compat import clusters, growing, programs, runs
 from tests.compat.test_specification import stored_doubles
 from tests.support.commands import qshard, qshard_json
 
@@ -21,6 +22,8 @@ OUTDATED = [*runs.RETIRED, *filter(runs.needs_new_planner, runs.ADAPTIVE)]
 OUTDATED_IN_A_ROUND = list(filter(runs.needs_new_planner, growing.PROBLEMS))
 PLANNED_ALIKE = "adapt-settling", "adapt-irrep-start", "adapt-inserting", "grown-10"
 """Growing runs of an earlier planner, whose rounds today's planner would plan the same."""
+FORCED_IN_A_REPLAN = {"adapt-full": "former-steps", "even-grid": "rotated", "adapt-even": "rotated"}
+"""Other rounding chooses other tied strings, and only large states can have even storage."""
 each_training = pytest.mark.parametrize("name", runs.TRAININGS)
 each_current_training = pytest.mark.parametrize(
     "name", [name for name in runs.TRAININGS if name not in OUTDATED or name in PLANNED_ALIKE]
@@ -131,6 +134,16 @@ def test_a_run_inside_a_round_of_an_earlier_planner_grows_after_a_replan(name, t
         assert abs(found["energy"] - wanted) < 1e-10
 
 
+@pytest.mark.parametrize(("name", "steps"), [("adapt-full", 18), ("grown-8", 30), ("grown-12", 30)])
+def test_with_the_former_planner_s_steps_a_replanned_run_has_the_released_bits(
+    name, steps, tmp_path
+):
+    run, former = copy_of(name, tmp_path), os.environ | runs.forcing("former-steps")
+    qshard("resume", run, "--replan", "--steps", steps, "--ranks", 2, env=former)
+    found = runs.outcome(run, read=runs.read_in_process)
+    runs.assert_as_replanned(name, found, has_former_steps=True)
+
+
 @each_training
 def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp_path):
     """What a release with other rounding asks of its users. Another rank count rounds otherwise."""
@@ -138,16 +151,15 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
     stored, resumed = (runs.expected()[name][moment] for moment in ("stored", "resumed"))
     ranks = 1 if training.ranks > 1 else 4
     options = "--steps", training.steps, "--ranks", ranks, "--threads", 1
-    qshard("resume", run, "--replan", *options, *["--storage", "full"] * (name == "adapt-full"))
+    options += ("--storage", "full") * (name == "adapt-full")
+    variables = os.environ | runs.forcing(FORCED_IN_A_REPLAN.get(name, ""))
+    qshard("resume", run, "--replan", *options, env=variables)
     assert runs.stored_object(run, "plan") != runs.stored_object(runs.stored_runs()[name], "plan")
     assert "replanned" in runs.notice_kinds(run)
 
     found = runs.outcome(run, read=runs.read_in_process)
     assert found["history"][: training.stored_steps] == stored["history"]
     assert found["settings"].items() >= stored["settings"].items()
-    if name == "adapt-full":
-        assert_exact_beyond_tied_strings(run, found, resumed)
-        return
     pairs = [(found[key], resumed[key]) for key in ("history", "energy")]
     if name not in runs.ADAPTIVE:  # Rounding decides the order of generators that symmetry ties.
         pairs.append((found["params"], resumed["params"]))
@@ -158,16 +170,13 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
         np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-9, strict=True)
 
 
-def test_a_growing_run_that_is_planned_anew_is_tapered_and_stays_exact(tmp_path):
+@pytest.mark.parametrize("storage", [(), ("--storage", "full")], ids=["tapered", "full"])
+def test_a_growing_run_that_is_planned_anew_stays_exact(storage, tmp_path):
+    """Its next round, at step 9, has tied Pauli strings. Other rounding may choose others."""
     run, resumed = copy_of("adapt-full", tmp_path), runs.expected()["adapt-full"]["resumed"]
-    qshard("resume", run, "--replan", "--steps", 18, "--ranks", 1, "--threads", 1)
+    qshard("resume", run, "--replan", "--steps", 18, "--ranks", 1, "--threads", 1, *storage)
     (status,), found = qshard_json("status", run), runs.outcome(run)
-    assert status["manifest"]["state"]["shape"]["tapering"]
-    assert_exact_beyond_tied_strings(run, found, resumed)
-
-
-def assert_exact_beyond_tied_strings(run, found, resumed):
-    """The next round, at step 9, has tied Pauli strings. Other rounding may choose others."""
+    assert bool(status["manifest"]["state"]["shape"].get("tapering")) == (not storage)
     assert found["converged"]
     ours, theirs = (np.array(each["history"][:8], float) for each in (found, resumed))
     np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-9, strict=True)
@@ -233,6 +242,11 @@ def test_a_search_opens_whole_and_goes_on_with_its_bits_on_other_ranks(name, tmp
     runs.finish_search(run, runs.SEARCHES[name].ranks % 3 + 1)
     assert runs.search_outcome(run) == wanted["resumed"] and wanted["resumed"]["is_finished"]
     assert not {"damaged", "repaired", "replanned"} & runs.notice_kinds(run)
+
+
+@pytest.mark.parametrize("name", programs.PROGRAMS)
+def test_a_program_s_run_opens_whole_and_goes_on_with_its_bits_on_other_ranks(name, tmp_path):
+    clusters.call_in_namespaces(programs.open_and_go_on, name, tmp_path)
 
 
 def features_of_format(number):

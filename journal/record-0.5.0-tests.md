@@ -1,0 +1,60 @@
+# The tests that changed between 0.4.1 and 0.5.0, judged independently
+
+## Problem
+
+A test that is changed to pass may no longer catch anything. A model that wrote none of these changes read each beside its reason,
+and measured with both releases where a number had moved. [The record of clients](record-0.5.0.md#fault-tests-that-were-changed) judges the earlier changes.
+
+## Replanned runs got other bits
+
+A growing run of an earlier planner must be planned anew. Three then stopped matching the digests of release 0.3.0, and were pinned anew without a cause.
+The same symptom would follow if a kernel had changed its rounding, which would break the promise for every stored run.
+
+We replanned the three with both releases, and compared the plans. They differed only in the steps inside tile passes. The first guess, merged rotations, explained only a part:
+with merging off, `grown-8` kept its new bits, and the others got third ones. The planner also puts three rotations in an adjoint's register group, where it put six.
+
+| Digest of the history | `grown-8` | `grown-12` | `adapt-full` |
+| --- | --- | --- | --- |
+| 0.4.1, as 0.3.0 | `c467cdb7` | `cd84ed65` | `a8f0aa72` |
+| 0.5.0 | `a4860359` | `2545fe4f` | `eb602ae9` |
+| 0.5.0 without merged rotations | `a4860359` | `52a4caa8` | `a64b06d2` |
+| And with groups of six | `c467cdb7` | `cd84ed65` | `a8f0aa72` |
+| The first step that differs between the releases | 25 | 7, by 4e-15 | 10 |
+
+In the last case the parameters, the optimizer's state and the result have the released bits too. So these two choices of the planner are the whole cause, and today's kernels compute the old plans bit for bit.
+**0.4.1's promise holds:** a stored plan keeps its bits, and `--replan` may change the last digits. The optimizer amplifies that to 2e-7 in `grown-12`, whose last energy is still within 1e-10 of NumPy's at its own parameters.
+
+Pinning anew was weaker, since it compared today's code with itself. The released digests are back, in a test that undoes the two choices. Today's digests are checked beside them.
+
+## Verdicts
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `grown-8`, `grown-12`, `adapt-full` | Digests pinned anew | Was weaker. **As strict again,** as above |
+| `adapt-full` on one rank | Compared only to step 8, since other rounding chooses among tied strings | Was weaker. **As strict again:** with the former steps all steps are compared. The short comparison stays for today's steps |
+| Stored results | A `rounding_bound` of 0 is left out | As strict. Any other value fails, and so does any other new key |
+| A stored search's history | Two new keys | As strict. They must be exactly 0.0 and nil, and the rest is compared whole |
+| The mutant `no-memory-check` | A longer text is replaced | As strict. It is the same line. The file's two new checks stay in, and could only make the mutant harder to catch |
+| `test_plain_install` | `s3` and `pyscf_densities` are not imported | As strict. Both are new and need an extra. A module that imported either at its top would still fail, and a bucket's refusal has a new test |
+| `test_stored_options` | Two more options | Stricter |
+| `faults/processes` | A disk stays full until an attempt has failed, not until any complaint | Stricter. The checker asks the same, and the fault can no longer end early |
+| `rig/processors` | A constant is public | As strict |
+| `trials/lending`, which is new | Its twin runs on one machine, and spare memory is stated | Stricter than its first form: the bits must agree across machines too. Its faults at `memory.lent` show that psi is lent |
+| `test_lent_psi`, new | A refusal on small machines became a run with the same bits. The comparison with a tour was dropped, and restored | Stricter than its first form. That psi is lent unasked is now tested only on the planner |
+| `test_zones`, new | Two tests were added | Stricter |
+| `test_scene`, new | It tests the harness | Its tests of cuts, disks and aim only add. One pins the repeated blow, below |
+| `test_lost_ranks`, 64 ranks to 60 | The survivors' bytes are held to 1.5 times 0.4.1's figure for 64 ranks, not today's | **Weaker as a ratio,** which is now 1.56 and was 1.498. In bytes it is as strict: 20.25 shards where 20.32 were allowed. The busiest survivor sends 19.5, and sent 20.3 |
+| `test_ordering` | The median lowest bit of a remap must be 14, not 3 above that of a plan without an order | **Weaker as a gain,** which is now 2. The plan without an order rose from 11 to 12. The ordered one has 14 in both releases, which is what the old test asked of it |
+| `test_kept_states` on a cluster, new | Without spare memory a step must send 1.15 times as much, not 1.2. The sector's case is marked slow | **Weaker than its first form** in those two respects, and as strict in its bits. The first form tested a design that was replaced, and counted bytes before packing |
+| `test_rank_counts`, new | Twice the ranks may send 1.3 times as much, but `uccsd-34` 1.4, 1.4 and 1.75 | **Weaker than its first form,** which excused only 512 ranks |
+| `Scene.strike` | A blow that met a voluntary move and aborted nothing is repeated, up to four times | **Weaker,** see below |
+
+## What the product lacks
+
+- The gain of ending the circuit at a stop is about 1.4 shards on 64 ranks and on 60 alike, so the ratio rose. To get under 1.5, the survivors must send 4% less.
+- `uccsd-34` sends 1.39, 1.37 and 1.73 times as much on 128, 256 and 512 ranks as on half of them. Its even tour gets one more stop each time, and at last two more global bits. See [the cliffs](planner-cliffs.md).
+
+## The repeated blow
+
+0.4.1 demanded a failure in the history for every blow. Since machines change seats for audits, a blow can hit ranks that were just dismissed, so that demand [failed by luck](bugs/trial-killed-a-rank-that-an-audit-had-dismissed.md).
+The repetition hides one thing: a blow that lands on working ranks, is not reported, and happens to have a move beside it. A product that never reports it still fails the fourth blow, and wrong bits are caught either way.
