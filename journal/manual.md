@@ -28,6 +28,19 @@ generalised, on the reference". Only reading the generated page showed those.
   through a stub file, and mkdocstrings hides imported names unless it is given `members: true`.
 - Python-Markdown restarts every numbered list at 1, so promise 14 appeared as number 3. `sane_lists` keeps the numbers.
 
+## Shortening it for 0.5.0
+
+The guide and the reference had grown to 42,500 words, because each fix of a bug had added its own sentence. Leaving out the promises, the known issues and the figures, they went from 36,000 words to 31,200 (`wc -w`).
+
+| Change | Words, about |
+| --- | --- |
+| The rules by which ambiguous input is refused moved to the developers' guide. A user meets each of them in an error that names its remedy | 1,300 |
+| The pages on clusters, etcd, failures and security lost mechanisms that the developers' guide already had. Rollbacks, which stood in four of these pages' sections, stand in one | 1,800 |
+| The command line's page names the type that each command prints as JSON, instead of copying its fields from the generated API page. It also repeats less of the guide | 800 |
+
+Shortening sentences was not an option: the newest pages were already too terse to read, and those on spectra, losses and evolution had to grow.
+Remarks on the runs of earlier releases became upgrade notes. The rewriting also found outdated advice, such as a symptom of a stationary start that training no longer has.
+
 ## Reading the source as a newcomer
 
 A reader who had not seen the code followed a step from `qshard train` to its commit without trouble. In the dense modules,
