@@ -11,6 +11,7 @@ from qshard.model.problem import Problem
 from qshard.placement.costs import Costs
 from qshard.placement.moves import PassRange, Remap, Shuffle
 from qshard.placement.placement import place
+from qshard.placement.schedule import phases
 from qshard.placement.schedule.phases import LEAST_PIECE_BYTES, LEAST_TRANSFER_BYTES
 from qshard.placement.schedule.prices import waiting_nanoseconds
 from qshard.placement.schedule.queues import schedule
@@ -18,6 +19,7 @@ from qshard.placement.schedule.rounds import in_rounds
 from qshard.placement.schedule.tasks import Buffer, SendPiece, Task, Wait
 from qshard.placement.streaming import Results
 from qshard.state.layout import bits_of, mask_of
+from tests.compiler.pinned import excitations
 from tests.support import random_problems as random
 from tests.support.schedules import computed_beside, schedule_of, sent_in_pieces
 
@@ -145,6 +147,20 @@ def test_a_slow_link_gets_smaller_pieces():
         return max((len(pieces) for _, pieces in sent), default=1)
 
     assert most_pieces(100) == most_pieces(25) < most_pieces(10) < most_pieces(1) == 16
+
+
+def test_direct_passes_that_send_little_go_in_two_pieces(monkeypatch):
+    plan = make_plan(excitations(12, 6, 60), 4, storage="sector")
+    placement = place(plan, 4)
+    monkeypatch.setattr(phases, "LEAST_TRANSFER_BYTES", 1)
+
+    def most_pieces(least_bytes):
+        monkeypatch.setattr(phases, "LEAST_PIECE_BYTES", least_bytes)
+        sent = sent_in_pieces(schedule_of(plan.on(placement.ownership), placement, "forward"))
+        return max((len(own) for action, own in sent if isinstance(action, PassRange)), default=1)
+
+    vector_bytes = 8 * placement.ownership.most_doubles
+    assert [most_pieces(size) for size in (vector_bytes, vector_bytes // 4, 1)] == [1, 2, 4]
 
 
 def test_small_remaps_and_those_inside_a_machine_go_whole():

@@ -179,7 +179,10 @@ class PhaseScheduler:
         sent = phase.vectors * math.fsum(2 / (1 << count) for count in halvings)
         task = self._task(whole, phase, flipped, _MOST_DIRECT_DEPTH)
         task = replace(task, writes=(*task.writes, _LINKS))
-        return [self._sent(task, sent, self._pieces(phase.vectors, flipped.bit_count()))]
+        # Two slices take turns on the link. More repay their start only if each pass sends enough.
+        worthwhile = max(2, self._pieces(sent / len(run), 0))
+        pieces = min(worthwhile, self._pieces(phase.vectors, flipped.bit_count()))
+        return [self._sent(task, sent, pieces)]
 
     def _sent(self, task: Task[Action], vectors: float, pieces: int) -> Task[Action]:
         """Give a task to the link, which sends about so many vectors in at most so many pieces."""
