@@ -17,7 +17,8 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arithmetic.planner_version import PLANNER_VERSION
 from qshard.chemistry import Molecule, jordan_wigner
-from qshard.compiler.planner import Planner, grown_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import Planner
 from qshard.model.adaptation import Adaptation, AdaptLimits
 from qshard.model.builder import CircuitBuilder
 from qshard.model.pauli import PauliSum

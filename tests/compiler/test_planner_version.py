@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.arithmetic.planner_version import PLANNER_VERSION
-from qshard.compiler.planner import grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import make_plan
 from qshard.placement.passes.table import TABLE
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.placement.rates import NANOSECONDS

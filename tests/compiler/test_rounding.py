@@ -10,7 +10,8 @@ from msgspec.structs import replace
 import qshard
 from qshard import codec
 from qshard.arithmetic.plan import Plan
-from qshard.compiler.planner import grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import make_plan
 from qshard.compiler.recent import recent_results
 from qshard.compiler.rounding import as_chosen, with_grid
 from qshard.compiler.space_planner import planner_for

@@ -12,7 +12,8 @@ from qshard.api.pools import with_pool
 from qshard.chemistry import jordan_wigner, penalty_operator
 from qshard.chemistry.pools import build_pool
 from qshard.compiler import halving_costs
-from qshard.compiler.planner import grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import make_plan
 from qshard.compiler.recent import recent_results
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings

@@ -8,7 +8,8 @@ import pytest
 import qshard
 from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.chemistry.ansatz.ordering import insertion_order
-from qshard.compiler.planner import grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.adaptation import Adaptation, AdaptLimits
 from qshard.model.problem import Problem

@@ -9,7 +9,8 @@ from qshard import codec
 from qshard.api.pools import with_pool
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.compiler.gates import stage_costs
-from qshard.compiler.planner import grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.formats import read_circuit, read_hamiltonian
 from qshard.model.problem import Problem

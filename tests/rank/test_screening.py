@@ -12,7 +12,8 @@ from faultlab.rig.workloads import random_molecule
 from qshard import chemistry
 from qshard.api.inputs import load_operator
 from qshard.api.pools import with_pool
-from qshard.compiler.planner import grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.problem import Problem

@@ -13,7 +13,8 @@ from qshard.adapters.ffsim import to_ansatz
 from qshard.api.pools import with_pool
 from qshard.arithmetic.sector_gates import SectorDirectPass
 from qshard.chemistry import build_ansatz, jordan_wigner
-from qshard.compiler.planner import Planner, grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import Planner, make_plan
 from qshard.compiler.sector.stages import segments
 from qshard.model import reference
 from qshard.model.pauli import PauliSum

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.plan import STEP, Plan, PlannedEvolution, observable_phase
 from qshard.compiler.any_state import forward_on_any_state, without_signs
+from qshard.compiler.assembly import plan_for
 from qshard.compiler.loss_planner import LossPlanner
 from qshard.compiler.lowering.lower import lower_for_any_state
-from qshard.compiler.planner import plan_for
 from qshard.compiler.repeating import back_to_rest, with_repeating_operators
 from qshard.compiler.spectral_bounds import spectral_bounds
 from qshard.model.evolution import EvolutionForm

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.arithmetic.plan import Plan, PlannedLoss, target_phase
 from qshard.arithmetic.terms import terms_of
+from qshard.compiler.assembly import plan_for
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.lowering.conservation import conserved_sets, spin_up_masks
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.starts.loading import with_loaded_start
-from qshard.compiler.planner import Planner, plan_for
+from qshard.compiler.planner import Planner
 from qshard.compiler.repeating import back_to_rest, with_repeating_operators
 from qshard.compiler.search_space import in_sector
 from qshard.compiler.sector.leaving import leaving_terms
@@ -35,6 +36,8 @@ _STRICT = Rules(strict=True)
 
 class LossPlanner(Planner):
     """A planner whose storage also holds the targets, and for the variance H psi."""
+
+    _fixes_storage = True
 
     def __init__(
         self,
@@ -64,13 +67,6 @@ class LossPlanner(Planner):
         """Choose the storage for these circuits' states too."""
         self._others, self._joint = others, _holding_all(self._own, others, self._form.spans)
         self._real &= all(each.real for each in others)
-
-    @property
-    def may_choose_half(self) -> bool:
-        return False
-
-    def tapered_splits(self, ranks: int) -> list[Shape]:
-        return []
 
     def shapes(self, ranks: int) -> list[Shape]:
         full, problem = self.full_shape(ranks), self.problem

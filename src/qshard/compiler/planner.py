@@ -1,4 +1,4 @@
-"""From a problem and a rank count to the arithmetic plan."""
+"""Chooses the storage and the split of a problem for a rank count, and so its arithmetic plan."""
 
 import copy
 import math
@@ -6,43 +6,32 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import cache, cached_property
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.grid import RoundingChoice
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
-from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import (
-    ARITHMETIC_VERSION,
-    LAST_SINGLES,
-    WHOLE_HAMILTONIAN,
-    Phase,
     Plan,
     Screening,
 )
-from qshard.arithmetic.planner_version import PLANNER_VERSION, require_planner
 from qshard.arithmetic.terms import is_real
+from qshard.compiler.assembly import plan_for, with_screening, with_whole
 from qshard.compiler.closing import lower_problem
-from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.halving import CannotHalveError, Halving
 from qshard.compiler.halving_costs import even_may_pay, half_may_pay, half_pays
-from qshard.compiler.lowering.angles import Rules, curved_angles, steepest_slope
-from qshard.compiler.lowering.lower import lower, lower_whole
-from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
+from qshard.compiler.lowering.angles import Rules
+from qshard.compiler.lowering.lower import lower_whole
+from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.operators.lent_stops import Lender, lender_for
-from qshard.compiler.placed_plan import PlacedPlan
+from qshard.compiler.placed_plan import PlacedPlan, best_of
 from qshard.compiler.pool import (
-    followed_by,
     pool_rotations,
     tapered_pool,
     with_open_pool,
     with_pool,
 )
-from qshard.compiler.rounding import with_grid
 from qshard.compiler.screening import plan_pool, with_level
 from qshard.compiler.sector.molecular.even_tour import allows_even_tour
-from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.sector.subgroups import padded_size
 from qshard.compiler.splits import full_splits, promising_splits
 from qshard.compiler.storage import (
@@ -52,23 +41,16 @@ from qshard.compiler.storage import (
     sector_shapes,
     worthwhile_sector,
 )
-from qshard.compiler.switching import with_room_for_a_bra
-from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
-from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
+from qshard.compiler.tapering.circuits import tapered_circuit
 from qshard.compiler.tapering.search import find_tapering
 from qshard.errors import InputError, RefusedError
-from qshard.model.adaptation import Layers
 from qshard.model.pauli import check_width
 from qshard.model.problem import Problem
 from qshard.placement.dealing import most_shards
-from qshard.placement.placement import quickest
-from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
 from qshard.state.tapering import Tapering
 
-_NEAR_TIE = 1.1
-"""Forecasts cannot tell such plans apart, so the one that stores less is taken."""
 _MOST_UNCOMPARED_QUBITS = 18
 """Up to here, on one rank, a second plan for the whole vector takes longer than several steps."""
 _MOST_COMPARED_QUBITS = 28
@@ -87,6 +69,9 @@ class Planner:
     was written, tapers nothing, and has tiles as large as the state, so no more ranks can use it.
     A `strict` plan has no `Drift`, and so is right at any parameters.
     """
+
+    _fixes_storage = False
+    """Whether the problem's other states rule out half storage and tapering."""
 
     def __init__(
         self,
@@ -127,7 +112,7 @@ class Planner:
         self._lent = cache(self._plan_of_circuit)
 
     def with_operations(self, operations: tuple[Operation, ...]) -> "Planner":
-        """For those of `loaded` in another order. Its plans serve only to compare costs."""
+        """Make a planner for the operations of `loaded` in another order, only to compare costs."""
         other = copy.copy(self)
         other.loaded = replace(self.loaded, operations=operations)
         if not self.loaded.start:
@@ -160,7 +145,7 @@ class Planner:
     def may_choose_half(self) -> bool:
         """Whether half storage is the planner's to choose, if a proof should allow it."""
         changes = self.problem.adaptation or self.problem.relaxation
-        is_free = self.storage == "auto" and not (self._hasty or changes)
+        is_free = self.storage == "auto" and not (self._hasty or self._fixes_storage or changes)
         return is_free and self.vectors == 2 and self._real and bool(self.circuit.conserved)
 
     @cached_property
@@ -221,8 +206,13 @@ class Planner:
         return [*tapered, *full_splits(full, ranks)]
 
     def tapered_splits(self, ranks: int) -> list[Shape]:
-        """They keep enough qubits to give work to as many ranks as the whole vector does."""
-        if self._hasty or self.problem.reduced or self.storage not in ("auto", "irrep"):
+        """List tapered splits that give work to as many ranks as the whole vector does."""
+        if (
+            self._hasty
+            or self._fixes_storage
+            or self.problem.reduced
+            or self.storage not in ("auto", "irrep")
+        ):
             return []
         full = self.full_shape(ranks)
         tapering = self._tapering[: full.qubits - full.global_bits - MIN_SHARD_QUBITS]
@@ -245,7 +235,7 @@ class Planner:
     def _best_plan(self, ranks: int) -> Plan:
         splits = self._splits_to_plan(self.shapes(ranks), ranks)
         plans = (plan for shape in splits for plan in self._plans_on(shape, ranks))
-        best = _best_of([PlacedPlan(plan, ranks) for plan in plans])
+        best = best_of([PlacedPlan(plan, ranks) for plan in plans])
         is_analysed = self.problem.observables or self.problem.density_matrices
         if is_analysed or not (self.may_choose_half and half_may_pay(best, self._own)):
             return best.plan
@@ -322,7 +312,7 @@ class Planner:
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
         parameters = len(problem.circuit.parameters)
         screening = Screening((), len(self._pool), circuit.conserved, bound, negated, parameters)
-        plan = _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
+        plan = with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
         if not (self._must_be_even or (self.storage == "auto" and even_may_pay(shape))):
             return plan
         pays = even_may_pay(shape, 1 << shape.global_bits)
@@ -336,31 +326,10 @@ class Planner:
         )
         sector = halving.whole_sector if shape.is_half else shape.sector
         shape = replace(shape, real=self._real, sector=sector, is_half=False, is_even=False)
-        return _with_whole(half, problem, self.loaded, shape, self._layout_for(self.loaded, shape))
+        return with_whole(half, problem, self.loaded, shape, self._layout_for(self.loaded, shape))
 
     def _layout_for(self, circuit: LoweredCircuit, shape: Shape) -> Layout | None:
         return None if self._layout is None else _start_layout(self._layout, circuit, shape)
-
-
-def _best_of(options: list[PlacedPlan]) -> PlacedPlan:
-    """Return the quickest, or in a near tie one with tapered qubits or less padding."""
-    if len(options) == 1:
-        return options[0]
-    best = _quickest_of(options)
-
-    def is_leaner(option: PlacedPlan) -> bool:
-        own, other = option.placement.ownership, best.placement.ownership
-        is_less = own.stored_doubles < other.stored_doubles
-        return is_less and own.most_doubles <= _NEAR_TIE * other.most_doubles
-
-    if not (leaner := list(filter(is_leaner, options))):
-        return best
-    lean = _quickest_of(leaner)
-    return lean if lean.nanoseconds <= _NEAR_TIE * best.nanoseconds else best
-
-
-def _quickest_of(options: list[PlacedPlan]) -> PlacedPlan:
-    return options[quickest([(each.plan, each.placement) for each in options], rates=PLANNED_RATES)]
 
 
 def is_tiny(problem: Problem) -> bool:
@@ -371,169 +340,6 @@ def is_tiny(problem: Problem) -> bool:
     return work <= _MOST_TINY_WORK and not (
         is_more or problem.loss or problem.origin or problem.response
     )
-
-
-def grown_plan(
-    plan: Plan, start: Problem, generators: Sequence[int], layers: Layers | None = None
-) -> Plan:
-    """Plan `plan`'s problem after it has grown. It keeps the shape, whatever ranks there are.
-
-    The generators' rotations follow the lowered circuit that the storage was chosen for. With
-    `layers`, that must be the circuit of `start`.
-    """
-    problem, screening = start.grown(generators, layers), plan.screening
-    assert screening
-    require_planner(plan.planner_version)
-    rules = Rules(strict=plan.strict).for_operators(start.operators)
-    earlier = max(screening.parameters - len(start.circuit.parameters), 0)
-    first = start.grown(generators[:earlier]).circuit
-    added = problem.circuit.gates[len(first.gates) :]
-    lowered = followed_by(lower(first, rules), added)
-    if not (_continues(plan, lowered) and (circuit := _stored(plan, lowered))):
-        raise InputError(
-            "this release does not compile the run's starting circuit as its plan has it, so the "
-            "circuit cannot grow. Go on with qshard resume --replan"
-        )
-    shape, options = replace(plan.shape, is_even=False), []
-    if screening.takes_even:
-        with suppress(CannotHalveError):
-            options.append(_grown_evenly(plan, problem, circuit, shape))
-    # On one rank even storage saves only in the sweeps, and a short circuit's are too quick.
-    if not options or (not shape.global_bits and even_may_pay(shape, 1)):
-        whole = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
-        options.append(_with_screening(whole, screening, plan.phases["pool"]))
-    longer = _best_of([PlacedPlan(option, 1) for option in options]).plan
-    assert problem.hamiltonian
-    return with_grid(longer, problem.hamiltonian) if screening.rounds else longer
-
-
-def _grown_evenly(before: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape) -> Plan:
-    """Plan a round with even storage. Its pool keeps the passes of H psi that it had `before`."""
-    assert before.screening
-    rules = Rules(strict=before.strict).for_operators(problem.operators)
-    layout = before.start_layout
-    full = Shape(shape.qubits, True, 0)
-    halving = Halving(problem, circuit, full, rules.for_angles(circuit.angles).share)
-    _, even = halving.parity, replace(shape, is_even=True)
-    plan = plan_for(problem, halving.body, even, layout, True, rules, halving=halving)
-    home = next((stored.global_axes for stored in reversed(plan.phases["forward"].passes)), None)
-    whole = before.phases.get(WHOLE_HAMILTONIAN, before.phases["hamiltonian"])
-    phases = plan.phases | {
-        LAST_SINGLES: halving.singles_phase(shape, home),
-        WHOLE_HAMILTONIAN: replace(whole, roundings=UNSET),
-    }
-    plan = _with_screening(replace(plan, phases=phases), before.screening, before.phases["pool"])
-    return _with_whole(plan, problem, circuit, shape, layout)
-
-
-def _with_whole(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape, layout: Layout | None
-) -> Plan:
-    """Give a plan that lacks the last singles the one by which the circuit's state is read."""
-    reading, rules = replace(problem, hamiltonian=None), Rules(strict=plan.strict)
-    return replace(plan, whole=plan_for(reading, circuit, shape, layout, False, rules))
-
-
-def _continues(plan: Plan, circuit: LoweredCircuit) -> bool:
-    """Say whether the circuit has the plan's angles, in order. Tapering changes a plan's angles."""
-    remaining = iter(circuit.angles)
-    has_same_angles = all(angle in remaining for angle in plan.angles)
-    bounds = circuit.rounding + circuit.hidden, circuit.rounding  # Up to 0.4.0, plans had the last.
-    return plan.rounding in bounds and (has_same_angles or bool(plan.shape.tapering))
-
-
-def _stored(plan: Plan, circuit: LoweredCircuit) -> LoweredCircuit | None:
-    """As the plan's storage takes it. None if its operations would leave that storage."""
-    assert plan.screening
-    shape, conserved = plan.shape, plan.screening.conserved
-    if shape.real and not circuit.real:
-        return None
-    with suppress(NotTapered):
-        if shape.tapering:
-            circuit = tapered_circuit(circuit, shape.tapering)
-        elif plan.start:
-            circuit = with_loaded_start(circuit)
-        return replace(circuit, conserved=conserved)
-    return None
-
-
-def plan_for(
-    problem: Problem,
-    circuit: LoweredCircuit,
-    shape: Shape,
-    layout: Layout | None,
-    gradient: bool,
-    rules: Rules,
-    hasty: bool = False,
-    halving: Halving | None = None,
-    lender: Lender | None = None,
-) -> Plan:
-    allowance = rules.most * (2 if problem.bra else 1) - circuit.rounding
-    if circuit.start:
-        circuit = with_normalised_start(circuit)
-    plan = Plan(
-        arithmetic_version=ARITHMETIC_VERSION,
-        shape=shape,
-        qubits=problem.circuit.qubits,
-        parameter_count=len(problem.circuit.parameters),
-        angles=circuit.angles,
-        global_phase=circuit.phase,
-        operation_count=len(circuit.operations),
-        start_layout=layout,
-        phases={},
-        planner_version=PLANNER_VERSION,
-        rounding=circuit.rounding + circuit.hidden,
-        strict=rules.strict,
-        starts=problem.starts or UNSET,
-        relaxation=problem.relaxation or UNSET,
-    )
-    if shape.tapering:
-        plan = _with_tapered_phases(plan, problem, circuit, gradient)
-    elif halving:
-        plan = halving.with_phases(plan, circuit, gradient)
-    elif shape.sector:
-        plan = with_sector_phases(plan, problem, circuit, gradient)
-    elif hasty:
-        plan = with_largest_tiles(plan, problem, circuit, gradient)
-    else:
-        plan = with_full_phases(plan, problem, circuit, gradient, lender)
-    if problem.reduced:
-        plan = _with_local_qubits(plan, problem.reduced)
-    if problem.is_transition:
-        plan = with_room_for_a_bra(plan)
-    drift, removed = Drift(circuit.drift, allowance), circuit.rounding + plan.cleanup
-    may_show = gradient and removed > 0 and not rules.strict
-    if may_show and (curved := curved_angles(plan.angles)):
-        drift = replace(drift, curved=curved, steepest=steepest_slope(removed))
-    return replace(plan, drift=drift) if drift.terms or drift.curved else plan
-
-
-def _with_local_qubits(plan: Plan, masks: Sequence[int]) -> Plan:
-    """Add phases that only make each mask's qubits local, with both parts of an amplitude."""
-    imaginary = 0 if plan.shape.sector else plan.shape.imaginary_mask
-    phases = {
-        f"reduced {number}": Phase("operator", (ClearPass(tile=mask | imaginary),))
-        for number, mask in enumerate(masks)
-    }
-    return replace(plan, phases=plan.phases | phases, analysis=tuple(phases))
-
-
-def _with_tapered_phases(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
-) -> Plan:
-    plan = with_full_phases(plan, with_tapered_operators(problem, plan.shape), circuit, gradient)
-    if not (problem.hamiltonian and gradient):
-        return plan
-    leaving = leaving_terms(problem.hamiltonian, plan.shape)
-    operator = replace(plan.phases["hamiltonian"], leaving=leaving)
-    return replace(plan, phases=plan.phases | {"hamiltonian": operator})
-
-
-def _with_screening(plan: Plan, screening: Screening, pool: Phase) -> Plan:
-    phases = plan.phases | {"pool": pool}
-    every = LAST_SINGLES, WHOLE_HAMILTONIAN, "basis undone", "pool"
-    names = tuple(name for name in every if name in phases)
-    return replace(plan, phases=phases, screening=replace(screening, phases=names))
 
 
 def make_plan(

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.compiler.assembly import plan_for
 from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.planner import plan_hamiltonian
-from qshard.compiler.planner import plan_for
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.state.layout import Shape

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.plan import Plan, PlannedResponse, observable_phase
-from qshard.compiler.planner import plan_for
+from qshard.compiler.assembly import plan_for
 from qshard.compiler.repeating import with_repeating_operators
 from qshard.compiler.space_planner import SpacePlanner
 from qshard.errors import InputError

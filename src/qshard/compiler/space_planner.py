@@ -7,11 +7,12 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Plan
+from qshard.compiler.assembly import plan_for
 from qshard.compiler.evolution_planner import EvolutionPlanner
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.loss_planner import LossPlanner
 from qshard.compiler.origin_planner import OriginPlanner
-from qshard.compiler.planner import Planner, plan_for
+from qshard.compiler.planner import Planner
 from qshard.compiler.repeating import with_repeating_operators
 from qshard.compiler.splits import full_splits
 from qshard.compiler.storage import fewest_local_qubits, splits_of
@@ -48,6 +49,8 @@ def planner_for(
 class SpacePlanner(Planner):
     """A planner that only splits the problem's own space among the ranks."""
 
+    _fixes_storage = True
+
     def __init__(
         self, problem: Problem, space: Space, layout: Sequence[int] | None, strict: bool
     ) -> None:
@@ -55,13 +58,6 @@ class SpacePlanner(Planner):
             problem = replace(problem, observables=tuple(map(_real_part, problem.observables)))
         super().__init__(problem, layout, gradient=False, storage="auto", strict=strict)
         self._space, self._real, self.vectors = space, space.real, space.vectors
-
-    @property
-    def may_choose_half(self) -> bool:
-        return False
-
-    def tapered_splits(self, ranks: int) -> list[Shape]:
-        return []
 
     def shapes(self, ranks: int) -> list[Shape]:
         full, space = self.full_shape(ranks), self._space

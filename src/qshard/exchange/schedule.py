@@ -78,7 +78,7 @@ def shard_pairs(
 
 @checked_cache(4)
 def shard_places(ownership: Ownership) -> tuple[Ints, Ints]:
-    """For each shard, its owner and its offset in the owner's vectors."""
+    """List each shard's owner, and its offset in the owner's vectors."""
     owners, offsets = np.zeros((2, ownership.shards), np.int64)
     for rank in range(ownership.ranks):
         own = ownership.shard_offsets(rank)
@@ -160,7 +160,7 @@ def lay_out(peers: Ints, doubles: Ints) -> tuple[Ints, Ints]:
 
 
 def table_of(blocks: Blocks, starts: Ints, words: Ints) -> Ints:
-    """As kernels take them: each block in each of the vectors."""
+    """List each block in each of the vectors, as kernels take them."""
     addresses = blocks.offsets[:, None] + starts
     if blocks.shapes is None:
         return addresses.ravel()

@@ -15,7 +15,7 @@ from qshard.arithmetic.grid_steps import budget_of
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.relaxed_problem import in_orbitals
-from qshard.compiler.planner import grown_plan
+from qshard.compiler.growth import grown_plan
 from qshard.model.adaptation import Adaptation, AdaptLimits
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter

@@ -12,7 +12,8 @@ from qshard.arithmetic.reach import reached_by, reached_share
 from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.chemistry.ansatz.builder import excitation
 from qshard.chemistry.pools import build_pool
-from qshard.compiler.planner import Planner, grown_plan, make_plan
+from qshard.compiler.growth import grown_plan
+from qshard.compiler.planner import Planner, make_plan
 from qshard.errors import InputError
 from qshard.model import reference
 from qshard.model.adaptation import Adaptation, AdaptLimits

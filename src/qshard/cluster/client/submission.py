@@ -68,7 +68,7 @@ def as_planned(problem: Problem, optimizer: OptimizerSettings | None) -> Problem
 def regrown(plan: MakePlan, start: Problem, growth: Growth, gradient: bool, strict: bool) -> bytes:
     """Make a `plan` for an adaptive run's start, and grow it as far as the run has grown."""
     from qshard.arithmetic.plan import Plan
-    from qshard.compiler.planner import grown_plan
+    from qshard.compiler.growth import grown_plan
 
     first = codec.decode(plan(gradient, strict), Plan)
     return codec.encode(grown_plan(first, start, growth.chosen.tolist(), growth.layers))

@@ -43,7 +43,7 @@ from qshard.model.expression import Angle
 
 
 def lower(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
-    """As `lower_whole`, or with another opening for the same state, if more is conserved then."""
+    """Lower as `lower_whole` does, or with an opening for the same state that conserves more."""
     best = whole = lower_whole(circuit, rules)
     others = _with_other_openings(circuit, rules)
     while best.counted_qubits < circuit.qubits and (other := next(others, None)):
@@ -191,7 +191,7 @@ def _rebuilt(
 
 
 def _with_fewer_cliffords(split: SplitCircuit, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
-    """With scattered rotations cancelled, and then also with routing undone."""
+    """Yield candidates with scattered rotations cancelled, and then also with routing undone."""
     qubits = len(split.start_wires)
     constants = (angle for gate in gates for angle in gate.angles if isinstance(angle, float))
     is_resynthesised = None in map(exact_quarters, constants) or any(
