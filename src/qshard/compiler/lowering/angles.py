@@ -99,7 +99,7 @@ def curved_angles(angles: Iterable[Angle]) -> tuple[Angle, ...]:
 
 
 def steepest_slope(removed: float) -> float:
-    """Of an angle, if a derivative is to be off by no more than at an ordinary factor."""
+    """Bound an angle's slope, so that a derivative is off by no more than at an ordinary factor."""
     return _ORDINARY_FACTOR * max(MOST_ROUNDING / removed, 1.0)
 
 
@@ -191,9 +191,10 @@ class AngleTable:
         return tuple(DriftTerm(*key, rate) for key, rate in self._drift.items())
 
     def form(self, angle: Angle, is_phase: bool = False) -> tuple[float, dict[Expression, float]]:
-        """As `linear_form`, but strict rules keep a sum whole if opening it could cost digits.
+        """Open an angle like `linear_form`.
 
-        All rules do for a global phase, which hides no structure.
+        Strict rules keep a sum whole if opening it could cost digits. All rules do for a global
+        phase, which hides no structure.
         """
         offset, atoms = linear_form(angle)
         if not isinstance(angle, Expression):
@@ -244,7 +245,7 @@ class AngleTable:
         return quarters if self.is_residue(residue) else None
 
     def rounded_quarters(self, value: float) -> int | None:
-        """As `exact_quarters`, while the budget lasts."""
+        """Count quarter turns as `exact_quarters` does, while the budget lasts."""
         return None if exact_quarters(value) is None else self.whole_quarters(value)
 
     def half_turns(self, value: float) -> int:

@@ -51,7 +51,10 @@ _LANE_BITS = 9
 
 
 def _opposite_spin_work(each: OppositeSpinPass, site: Site) -> WorkCounts:
-    """As in the largest matrix. In the others, excitations act on more strings or on fewer."""
+    """Count the work as in the largest matrix.
+
+    In the others, excitations act on more strings or on fewer.
+    """
     held, stored, matrices = site.holdings, site.holdings.stored, site.holdings.matrices
     largest, sides, scales = int(matrices.doubles.argmax()), [], []
     for excitations, size, bits, ones in (
@@ -83,7 +86,10 @@ def _opposite_spin_scratch(each: OppositeSpinPass, setting: PassSetting) -> int:
 
 
 def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
-    """If the side has global bits, its panels are dealt out evenly to all ranks."""
+    """Count the work of a spin's own terms.
+
+    If the side has global bits, its panels are dealt out evenly to all ranks.
+    """
     held, orbitals = site.holdings, each.one_body.shape[1]
     global_rows, global_columns = divmod(
         held.matrices.prefixes, 1 << held.stored.global_column_bits
@@ -170,7 +176,7 @@ def _pauli_sent(each: SectorPauliPass, site: Site, routes: Routes) -> Iterator[T
 
 
 def _flipped_bits(each: SectorPauliPass, site: Site) -> int:
-    """And all columns, which the kernel cannot slice."""
+    """Return the bits that the pass flips, and all columns, which the kernel cannot slice."""
     flipped = bits_of(int(np.bitwise_or.reduce(each.terms.x)), site.layout)
     return flipped | site.holdings.stored.column_mask
 

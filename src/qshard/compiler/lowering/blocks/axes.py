@@ -61,7 +61,10 @@ class AxisFollower:
     """Reads primitive gates from the last to the first. Wires are named as in `SplitCircuit`."""
 
     def __init__(self, qubits: int, angles: AngleTable, measures: bool) -> None:
-        """If it `measures`, all that it drops and does not charge goes to the table's noise."""
+        """Begin with no gates.
+
+        If it `measures`, all that it drops and does not charge goes to the table's noise.
+        """
         self.wires = list(range(qubits))
         self.phases = [0.0] * qubits
         """What each qubit's 1 at the start gains beside its 0, which the turns leave out."""

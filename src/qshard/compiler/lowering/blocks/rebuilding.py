@@ -194,9 +194,10 @@ class _Rebuilder:
     def _generators(
         self, block: ProposedBlock, units: dict[int, float], axes: Ints, angles: Floats
     ) -> list[tuple[int, StringSum]]:
-        """Of the rotations with parameters, in order. Those of one base add up where they can.
+        """List the generators of the rotations with parameters, in order.
 
-        A base may have any size, so each is divided by its unit, and its errors are relative.
+        Those of one base add up where they can. A base may have any size, so each is divided by its
+        unit, and its errors are relative.
         """
         generators: list[tuple[int, StringSum]] = []
         earlier = 0

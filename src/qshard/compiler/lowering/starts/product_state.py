@@ -44,7 +44,10 @@ class NotSparseError(Exception):
 
 
 class ProductState:
-    """It begins as |0...0>. Factors are never changed in place, so a copy is cheap."""
+    """A product of sparse states, which begins as |0...0>.
+
+    Factors are never changed in place, so a copy is cheap.
+    """
 
     def __init__(self, qubits: int) -> None:
         self.dropped = 0.0
@@ -124,7 +127,7 @@ class ProductState:
             self._drop(length)
 
     def _make_real(self, mask: int) -> None:
-        """But for one phase, if the budget covers that."""
+        """Make a factor real but for one phase, if the budget covers that."""
         state = self._factors[mask]
         weights = state.weights
         phase = complex(state.amplitudes[weights.argmax()]) / math.sqrt(weights.max())
@@ -226,7 +229,7 @@ def _independent_sets(differences: Ints) -> list[int]:
 
 
 def _distance(one: SparseState, other: SparseState) -> float:
-    """Of two states of one size."""
+    """Compute the distance between two states of one size."""
     first, second = np.argsort(one.states), np.argsort(other.states)
     if not np.array_equal(one.states[first], other.states[second]):
         return math.inf

@@ -26,7 +26,7 @@ class RebuiltStart(NamedTuple):
 
 
 def rebuilt_start(rebuilt: Rebuilt, given: SparseState) -> RebuiltStart | None:
-    """For the state that the rebuilt operations meet, if the circuit itself meets `given`."""
+    """Find the start that the rebuilt operations meet, if the circuit itself meets `given`."""
     state = ProductState.of(len(rebuilt.inputs), _carried(rebuilt, given))
     turns = (of_rotation(each.x, each.z, (), each.scale) for each in _in_pairs(rebuilt.opening))
     try:
@@ -56,7 +56,10 @@ def _in_pairs(rotations: list[SymbolicRotation]) -> Iterator[SymbolicRotation]:
 
 
 def _carried(rebuilt: Rebuilt, given: SparseState) -> SparseState:
-    """Through the Clifford gates, which take |0...0> to `initial` and each X to a Pauli string."""
+    """Carry a state through the Clifford gates.
+
+    They take |0...0> to `initial`, and each X to a Pauli string.
+    """
     states, amplitudes = np.full(given.size, rebuilt.initial), given.amplitudes
     for qubit, (x, z, sign, angle) in enumerate(rebuilt.inputs):
         if (is_one := (given.states >> qubit) & 1).any():
