@@ -32,6 +32,7 @@ FILES = [
     *[("C 0 0 0; H 0 1 0.4; H 0 -1 0.4", 0, 2, 2), ("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", 1, 5, 5)],
     *[("O 0 0 0; H 0 1.7 1.3; H 0 -1.7 1.3", 0, 4, 4), ("O 0 0 0; O 0 0 1.6", 2, 8, 6)],
 ]
+CUTTING_A_SHELL = {("N 0 0 0; N 0 0 1.8", 2), ("Be 0 0 0; O 0 0 2.2", 4)}
 NOT_OF_ISYM_1 = {("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", 1): 2, ("O 0 0 0; O 0 0 1.6", 2): 1}
 """The irreps of lowest states that PySCF's constant ISYM does not name, so the user must."""
 OBJECTS = [
@@ -121,10 +122,14 @@ def test_an_active_space_of_a_file(atoms, spin, electrons, orbitals, tmp_path):
     cas = mcscf.casci.CASCI(field, orbitals, electrons)
     wanted = lowest(*integrals_of(cas), cas.nelecas)
     load = partial(qshard.load_molecule, tmp_path / "FCIDUMP", active_space=(electrons, orbitals))
-    if irrep := NOT_OF_ISYM_1.get((atoms, spin)):
-        with pytest.raises(qshard.InputError, match=f"Give --irrep {irrep} for that state"):
-            qshard.solve(load(), run=tmp_path / "unclear")
-    check(load(irrep=irrep), wanted, tmp_path)
+    if (atoms, orbitals) in CUTTING_A_SHELL:
+        with pytest.raises(qshard.InputError, match="only some of the degenerate orbitals"):
+            load()
+    else:
+        if irrep := NOT_OF_ISYM_1.get((atoms, spin)):
+            with pytest.raises(qshard.InputError, match=f"Give --irrep {irrep} for that state"):
+                qshard.solve(load(), run=tmp_path / "unclear")
+        check(load(irrep=irrep), wanted, tmp_path)
     check_solver(cas, wanted)
 
 
