@@ -9,6 +9,7 @@ from msgspec.structs import force_setattr, replace
 
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
+from qshard.kernels.team import Team
 from qshard.model.tape import AngleTape
 from qshard.numerics.checksums import arrays_in
 from qshard.optimizers.first_gradient import first_gradient
@@ -22,6 +23,7 @@ from qshard.rank.requests import Evaluate, Prepare, RequestSeries, Step
 from qshard.rank.state import LocalState
 from tests.rank import test_eigen, test_relaxation, test_screening, test_take_over
 from tests.support import damage
+from tests.support.meshes import run_on_mesh
 from tests.support.ranks import outcome_of
 from tests.support.resting import strike_each_number
 from tests.support.searches import application, begun_by, random_operator, run_search, search_plan
@@ -144,6 +146,21 @@ def test_damage_to_a_placement_is_detected():
     force_setattr(remap, "share", remap.share / 2)
     with pytest.raises(CorruptionError):
         program.checksum.check()
+
+
+def test_a_damaged_placement_is_not_taken_for_another_release():
+    plan, _ = job("series", 2)
+    program = Program(plan, place(plan, 2))
+    actions = chain(*(phase.actions for phase in program.placement.phases.values()))
+    remap = next(action for action in actions if isinstance(action, Remap))
+
+    def work(mesh):
+        state = LocalState(program, mesh, Team(1))
+        force_setattr(remap, "share", remap.share / 2)
+        with pytest.raises(CorruptionError):
+            state.hash_of_pieces  # noqa: B018
+
+    run_on_mesh(work, [1, 1])
 
 
 @pytest.mark.parametrize("number", [0, 1])

@@ -18,7 +18,7 @@ NEED_AN_IDLE_MACHINE = (
     *("raise_no_false_alarm", "test_starved_cluster.py"),
     # These would outlast the other tests, or take much of the memory.
     *("-endure/", "test_long_soak", "test_endurance.py", "test_flat_leader.py"),
-    *("test_compiling.py", "test_1000_ranks", "above_4_gib"),
+    *("test_compiling.py", "test_1000_ranks", "above_4_gib", "test_no_number_rests"),
 )
 """Words in the ids of the slow tests that have no turn. They run before a release."""
 

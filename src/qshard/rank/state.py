@@ -373,6 +373,7 @@ class LocalState:
             found = sha256(
                 codec.encode([(own.actions, own.stretches) for own in schedules])
             ).digest()
+            self.program.checksum.check()  # Or damage would pass for another release.
             self._piece_hashes[self.program] = found, ValueChecksum("remaps' pieces", found)
         found, checksum = self._piece_hashes[self.program]
         checksum.check()
