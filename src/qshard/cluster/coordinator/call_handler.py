@@ -14,6 +14,7 @@ from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
 from qshard.cluster.coordinator.ledger_watch import keep_warning
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.proposals import answer_proposal
+from qshard.cluster.coordinator.recomputation import recompute_for_a_run
 from qshard.cluster.coordinator.run_changes import RunChanges
 from qshard.cluster.coordinator.run_job import RunContext
 from qshard.cluster.coordinator.run_questions import RunQuestions
@@ -54,7 +55,13 @@ class CallHandler:
         surveyor = Surveyor(settings, ledger, membership, election, scheduler, ledger_news)
         scheduler.on_removal = surveyor.mark_changed
         store, timeouts = ShardStore(settings, membership, owner), settings.cluster.timeouts
-        context = RunContext(store, election.lease.term, timeouts.ledger_s, settings.private)
+        context = RunContext(
+            store,
+            election.lease.term,
+            timeouts.ledger_s,
+            settings.private,
+            lambda vector, options: recompute_for_a_run(self._runs, vector, options),
+        )
         context = context._replace(log_of=ledger.run_log) if ledger else context
         self._runs = runs = LeaderRuns(ledger, scheduler, surveyor, context)
         self._election, self._queue = election, InheritedQueue(runs, election, timeouts.settle_s)

@@ -11,7 +11,7 @@ from qshard import codec
 from qshard.cluster.coordinator.job import ComputeJob, UnreadFilesError
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
 from qshard.cluster.coordinator.membership import Machine
-from qshard.cluster.coordinator.other_runs import as_stored
+from qshard.cluster.coordinator.other_runs import MOST_REPAIRS, as_stored
 from qshard.cluster.coordinator.recomputation import recompute
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Result
@@ -21,8 +21,6 @@ from qshard.rank.requests import Evaluate, Prepare, RequestSeries, loss_of
 from qshard.storage.saved_files import files_of_states
 
 _KEPT_PLANS = 8
-_MOST_REPAIRS = 3
-"""For one request."""
 
 _Request = TypeVar("_Request", bound=Struct)
 
@@ -74,7 +72,7 @@ class Computations:
                     )
                     if codec.encode(present) != codec.encode(vectors):
                         continue
-                    if not isinstance(error, UnreadFilesError) or repairs >= _MOST_REPAIRS:
+                    if not isinstance(error, UnreadFilesError) or repairs >= MOST_REPAIRS:
                         raise
                 lost = [v for v in vectors if not await store.mend(v.run, [v.state], digests=True)]
                 if has_tried_copies and not lost:  # They are intact, and out of the ranks' reach.

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import NamedTuple
@@ -16,7 +16,11 @@ from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
-from qshard.cluster.coordinator.other_runs import with_readable_files
+from qshard.cluster.coordinator.other_runs import (
+    MOST_REPAIRS,
+    LostTargetError,
+    with_readable_files,
+)
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
@@ -83,6 +87,8 @@ class DurableJob(RunJob):
         self._detour: _Detour | None = None
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
+        self._lost_target: LostTargetError | None = None
+        self._repairs_by_step: Counter[int] = Counter()
         self.called = asyncio.Event()
         """A client sets it once it has given the procedure more steps, or has none left."""
         self.is_in_the_way: Callable[[], bool] = lambda: True
@@ -163,9 +169,7 @@ class DurableJob(RunJob):
     async def prepare(self) -> bool:
         if needs_ranks := await super().prepare():
             self._audits.require_no_doubt()
-            targets, was_unread = self.procedure.targets, self.causes[-1:] == ["stored"]
-            found = [await with_readable_files(self.context, each, was_unread) for each in targets]
-            self.procedure.targets = tuple(found)
+            await self._find_targets()
         if self._detour:
             self.load = self._detour.load
         return needs_ranks
@@ -243,6 +247,29 @@ class DurableJob(RunJob):
     async def reproduce(self, group: RankGroup, proof: Ask) -> None:
         """Raise `DigestMismatchError` unless the ranks compute what the ledger holds."""
         group.checked_answer(proof, await self._ask(group, proof))
+
+    async def _find_targets(self) -> None:
+        """Name the files of other runs that the ranks will load.
+
+        If some are lost, raise `LostTargetError`, so that the runner gives the job's room up. The
+        next call waits until their run has computed them again.
+        """
+        if lost := self._lost_target:
+            if self._repairs_by_step[self.step] >= MOST_REPAIRS:
+                raise DamagedError(f"{lost}, though they were computed again")
+            self.has_waited = True
+            self.announce("queued", f"{lost}. It waits until they are computed again")
+            await self.enter("queued")
+            is_repaired = await self.context.recompute(lost.vector, self.options)
+            self._repairs_by_step[self.step] += is_repaired
+            self._lost_target = None
+        targets, was_unread = self.procedure.targets, self.causes[-1:] == ["stored"]
+        try:
+            found = [await with_readable_files(self.context, each, was_unread) for each in targets]
+        except LostTargetError as error:
+            self._lost_target = error
+            raise
+        self.procedure.targets = tuple(found)
 
     async def _bring_targets(self, group: RankGroup) -> None:
         """Have the ranks' machines fetch the files of other runs that they will load."""

@@ -17,6 +17,7 @@ from qshard.cluster.coordinator.failure import AuditError, DigestMismatchError, 
 from qshard.cluster.coordinator.job import Job, Reason
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
+from qshard.cluster.coordinator.other_runs import LostTargetError
 from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.reading import ReadingBytes, reading_bytes
 from qshard.cluster.coordinator.ready_spares import ReadySpares
@@ -153,6 +154,9 @@ class JobRunner:
             except RestartOnOtherRanks:
                 self.halt()
                 is_moving = True
+            except LostTargetError:  # Its repair may need this job's room.
+                self.halt()
+                self.reservation.leave_queue()
             except AuditError as error:
                 if error.culprit:
                     job.announce("set_aside", self._health.miscomputed(error.culprit, clock.now()))

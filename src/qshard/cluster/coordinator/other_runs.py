@@ -14,6 +14,17 @@ from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.ledger import DamagedError
 from qshard.storage.view import RunView
 
+MOST_REPAIRS = 3
+"""Of the states that one request or one step reads."""
+
+
+class LostTargetError(DamagedError):
+    """A run needs another run's `vector`, of which no intact files are left."""
+
+    def __init__(self, vector: StoredVector) -> None:
+        super().__init__(f"this run needs a state of {vector.run}, whose files are lost or damaged")
+        self.vector = vector
+
 
 async def as_stored(context: RunContext, vector: StoredVector) -> StoredVector:
     """Let ranks read only files that a run's record names. Amid a repair it may name none."""
@@ -44,8 +55,5 @@ async def with_readable_files(
         raise InputError(f"this run needs a state of {target.stored.run}, but {error}") from error
     is_lost = not found.state.attempt
     if is_lost or (was_unread and not await context.store.mend(found.run, [found.state], True)):
-        raise DamagedError(
-            f"this run needs a state of {found.run}, whose files are lost or damaged. Compute them "
-            f"again with qshard verify {found.run} --repair, and then go on with this run"
-        )
+        raise LostTargetError(found)
     return replace(target, stored=found)

@@ -1,4 +1,4 @@
-"""Computes a run's stored vectors again, for a request that can get no intact files of them."""
+"""Computes a run's stored vectors again, for a job that can get no intact files of them."""
 
 import asyncio
 from contextlib import suppress
@@ -75,6 +75,13 @@ async def recompute(
     if job.error and not other:
         raise job.error
     return not (other or job.successor)
+
+
+async def recompute_for_a_run(runs: LeaderRuns, vector: StoredVector, options: JobOptions) -> bool:
+    """Do as `recompute` does for a run, whose clients hear only of its own job."""
+    await runs.scheduler.has_whole_queue.wait()  # The last leader may have queued the repair.
+    cause = "another run needs a state whose files are lost or damaged"
+    return await recompute(runs, vector, cause, options, lambda _: None)
 
 
 async def _queue(runs: LeaderRuns, job: DurableJob) -> None:

@@ -1,7 +1,7 @@
 """A job that has a run in the ledger. Clients hear of a step only from here, after its commit."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -18,10 +18,12 @@ from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import JobState, Notice, NoticeKind
+from qshard.cluster.protocol.options import JobOptions
 from qshard.compiler.miscompiled import may_be_miscompiled, refuse_miscompiled
 from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.procedures.kinds import procedure_of
+from qshard.rank.loss_terms import StoredVector
 from qshard.storage import history
 from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.directory import RunFolder
@@ -56,6 +58,8 @@ class RunContext(NamedTuple):
     term: int
     ledger_s: float
     is_private: bool
+    recompute: Callable[[StoredVector, JobOptions], Awaitable[bool]]
+    """Has another run compute its lost vector again. False if a job of that run did it."""
     log_of: Callable[[str], Log] = _folder_log
     """Finds any run's log by its name."""
 
