@@ -20,6 +20,8 @@ The test of 500 angles of 9e-16 showed a second fault: the measurement of that n
 | Hold every error to the sum of sizes | For a sum of 100 that is 1.5e-13 in all. About 18 of 220 transpiled circuits of 8 to 12 qubits remove more, and fewer than 100 quarter turns printed with 14 digits would spend it |
 | Measure the spread at each evaluation | Only a gradient has H psi, and an observable never does |
 
+**The same for terms.** Water with a further 3e-13 X0 Z1 X2 lost that term, which an evolution multiplies by its time. Beyond the time 10, H's budgets now shrink with the longest time.
+
 **Cost.** Of the corpus's first 220 transpiled circuits, 218 have a sector. With sums of sizes from 23 to 300, 6 or 7 of them lose it. All are from Qiskit's levels 2 and 3, whose synthesis errs by up to 5e-12.
 
 **What remains unproven.** For errors below 1e-13 each, the random state's spread stands in for the true one. To pass 1e-10, dozens of them must push one way, in a state whose spread is over three times as large. For noise it takes a diagonal term of size w whose value is uncertain, and about 100,000 / w gates that all err one way.

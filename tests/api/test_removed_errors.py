@@ -2,9 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from qshard.compiler.planner import Planner
+from qshard.compiler.space_planner import planner_for
+from qshard.model.evolution import EvolutionForm
 from qshard.model.problem import Problem
 
 PROMISED = 6e-11
@@ -49,6 +52,19 @@ def test_a_tiny_move_within_the_sector_shows_too(cluster):
     hop = qshard.PauliSum.from_terms([(20.0, "X0 X1 X4 X5")])
     found = qshard.evaluate(circuit, hop, [0.0], ranks=2, cluster=cluster)
     assert found.energy == pytest.approx(20 * 1.9e-11, abs=PROMISED)
+
+
+@pytest.mark.parametrize("storage", ["auto", "full"])
+def test_a_long_evolution_keeps_a_term_that_a_short_one_may_drop(storage):
+    water = qshard.load_molecule("O 0 0 0; H 0 0.757 0.587; H 0 -0.757 0.587")
+    leak = qshard.PauliSum.from_terms([(3e-13, "X0 Z1 X2")])
+    given = replace(paired([]), qubits=14), qshard.chemistry.jordan_wigner(water) + leak
+
+    def removed(duration):
+        problem = Problem(*given, evolution=EvolutionForm(duration=duration))
+        return planner_for(problem, None, gradient=False, storage=storage).plan(1).cleanup
+
+    assert removed(1.0) >= 3e-13 and 1e3 * removed(1e3) < 3e-11
 
 
 def test_quarter_turns_to_14_digits_keep_their_sector_under_a_large_operator():

@@ -37,7 +37,7 @@ from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
-from qshard.model.evolution import EvolutionForm
+from qshard.model.evolution import SHORT_TIME, EvolutionForm
 from qshard.model.numbers import flag
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -114,7 +114,8 @@ def evolve(
         raise InputError("an evolution that is detached needs a run")
     with started(resources, detach) as (connection, options):
         given = state, hamiltonian, [*observables.values()], spin_order
-        problem, start = evolution_problem(connection, options, *given, imaginary, step)
+        duration = float(abs(moments).max()) if step is None else 0.0
+        problem, start = evolution_problem(connection, options, *given, imaginary, step, duration)
         assert problem.hamiltonian is not None
         weight = abs(problem.hamiltonian.coefficients).sum()
         if step is None and weight * abs(np.diff(moments, prepend=0)).sum() > _LONGEST_PHASE:
@@ -157,6 +158,7 @@ def evolution_problem(
     spin_order: SpinOrder | None,
     imaginary: bool = False,
     step: CircuitLike | tuple[CircuitLike, ParamsLike] | None = None,
+    duration: float = 0.0,
 ) -> tuple[Problem, TargetState]:
     """Make the problem of an evolution, and its start as the ranks are told of it."""
     (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
@@ -164,6 +166,7 @@ def evolution_problem(
     problem = problem_on(source, operator, observables, spin_order)
     span = span_of_stored(source) if source.stored else None
     form = EvolutionForm(imaginary, None if step is None else _bound(step, problem), span)
+    form = replace(form, duration=duration) if duration > SHORT_TIME else form
     problem = replace(problem, evolution=form)
     return problem, TargetState(np.array(source.params), None, source.stored)
 

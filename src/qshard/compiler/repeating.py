@@ -60,7 +60,8 @@ def _plan_operator(problem: Problem, shape: Shape, rules: Rules) -> tuple[dict[s
         no_gates = LoweredCircuit(qubits, space.reference, (), (), space.real, tuple(range(qubits)))
         step = plan_for(problem, no_gates, shape, None, True, rules)
         return step.phases, step.cleanup
-    planned = plan_hamiltonian(operator, shape, unit=noise_unit(operator), keeps_basis=True)
+    unit = noise_unit(operator, problem.evolution)
+    planned = plan_hamiltonian(operator, shape, unit=unit, keeps_basis=True)
     phase = Phase("operator", planned.passes, 2, constant=operator.constant)
     return {"hamiltonian": phase}, planned.cleanup
 

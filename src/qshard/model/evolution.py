@@ -1,9 +1,12 @@
 """What a problem says beyond its operators if its circuit's state, or a stored one, is evolved."""
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from qshard.model.circuit import Circuit
 from qshard.model.loss import StoredSpan
+
+SHORT_TIME = 10.0
+"""Up to here, what any plan may remove from H moves the state by at most 3.2e-11."""
 
 
 class EvolutionForm(Struct, frozen=True, eq=False):
@@ -14,3 +17,5 @@ class EvolutionForm(Struct, frozen=True, eq=False):
     """If it takes the place of the exponential. It has no parameters."""
     span: StoredSpan | None = field(name="span", default=None)
     """Of a start that a run has stored. The problem's circuit then only makes its reference."""
+    duration: float | UnsetType = field(name="duration", default=UNSET)
+    """The longest time for which the Hamiltonian acts, if that is beyond `SHORT_TIME`."""
