@@ -11,7 +11,14 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.state.residues import END_COLUMN, FIRST_COLUMN, KEEP, REDUCE, visit_rows
+from qshard.kernels.state.residues import (
+    BATCH_DOUBLES,
+    END_COLUMN,
+    FIRST_COLUMN,
+    KEEP,
+    REDUCE,
+    visit_rows,
+)
 from qshard.kernels.state.sums import TICKET_DOUBLES
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
@@ -20,7 +27,8 @@ from qshard.state.layout import Layout, Parities, conditions_at
 from qshard.state.shard_format import Grid
 from qshard.sweeps.regions import condition_keys
 
-_BATCH_DOUBLES = 512
+_BATCH_STRIDE = 8 * BATCH_DOUBLES
+"""So that threads share no cache line."""
 
 
 class Places(NamedTuple):
@@ -96,7 +104,7 @@ class KeptValues:
         height, farthest = -(-TICKET_DOUBLES // int(width)), np.zeros(team.size, np.int64)
         sizes = self.modulus, self.largest
         arguments = values, kept, rows, height, runs, columns, mode, *sizes, self.hashes, farthest
-        batches = np.empty((team.size, _BATCH_DOUBLES))
+        batches = np.empty((team.size, _BATCH_STRIDE))
         team.run(visit_rows, *arguments, batches, threads=-(-len(rows) // height))
         self.farthest = max(self.farthest, float(farthest.view(float).max()))
 

@@ -10,8 +10,12 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.state.digest import KEY_MULTIPLIER
 from qshard.kernels.state.indices import mix
 from qshard.kernels.team import fetch_add, finish, take
+from qshard.kernels.vector import LANES, prefetch
 from qshard.numerics.jit import entry, inlined, kernel
 
+_DOUBLES_AHEAD = 1024
+BATCH_DOUBLES = 64
+"""Each batch first asks for memory that later ones need. Longer ones ask for too much at once."""
 KEEP, REDUCE, RESTORE = range(3)
 START, FIRST_COLUMN, END_COLUMN, ROW_PLACE, ROW_CONDITION, ROW_INDEX = range(6)
 """The words of a row. The value of its first column lies at START."""
@@ -98,25 +102,27 @@ def visit_rows(
         for number in range(first, min(first + rows_a_ticket, len(rows))):
             row = rows[number]
             own, wanted = kept[row[ROW_PLACE] :], row[ROW_CONDITION]
+            next_place = rows[min(number + 1, len(rows) - 1), ROW_PLACE]
             for run in range(len(runs)):
                 left = max(runs[run, 0], row[FIRST_COLUMN])
                 right = max(left, min(runs[run, 1], row[END_COLUMN]))
                 line = values[row[START] + left - row[FIRST_COLUMN] :][: right - left]
-                places, conditions = columns[PLACE][left:], columns[CONDITION][left:]
-                if mode == KEEP:
-                    _keep(line, own, places, conditions, wanted)
-                elif mode == REDUCE:
-                    total += _reduce(line, columns[INDEX][left:], row[ROW_INDEX], modulus, largest)
-                else:
-                    for at in range(0, len(line), batches.shape[1]):
-                        near, indices = (
-                            batches[thread][: len(line) - at],
-                            columns[INDEX][left + at :],
-                        )
-                        _gather(near, own, places[at:], conditions[at:], wanted)
-                        hashed, distance = _restore(
-                            line[at:], near, indices, row[ROW_INDEX], modulus
-                        )
+                for at in range(0, len(line), BATCH_DOUBLES):
+                    part, column = line[at : at + BATCH_DOUBLES], left + at
+                    places, conditions = columns[PLACE][column:], columns[CONDITION][column:]
+                    indices = columns[INDEX][column:]
+                    for index in range(0, len(part), LANES):
+                        prefetch(part, index + _DOUBLES_AHEAD)
+                        if mode != REDUCE:
+                            prefetch(kept, next_place + column + index)
+                    if mode == KEEP:
+                        _keep(part, own, places, conditions, wanted)
+                    elif mode == REDUCE:
+                        total += _reduce(part, indices, row[ROW_INDEX], modulus, largest)
+                    else:
+                        near = batches[thread][: len(part)]
+                        _gather(near, own, places, conditions, wanted)
+                        hashed, distance = _restore(part, near, indices, row[ROW_INDEX], modulus)
                         total, far = total - hashed, max(far, distance)
         farthest[thread] = far
         fetch_add(hashes, 0, total)
