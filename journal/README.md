@@ -190,6 +190,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [ci-time.md](ci-time.md) | Where the tests' time goes, and what each cut gained |
 | | [benchmarking.md](benchmarking.md) | How the comparisons are made |
 | | [audit-0.4.0.md](audit-0.4.0.md) | The record of clients under faults, checked against each promise |
+| | [promises-0.5.0.md](promises-0.5.0.md) | Each promise and limit compared with the release before |
 | | [removed-tests.md](removed-tests.md) | What became of each test that went with the ledger of 0.3.0 |
 | | [large-runs-0.4.0.md](large-runs-0.4.0.md) | An entangled state of 38 qubits, and a job of 1,000 ranks |
 | | [large-runs-0.5.0.md](large-runs-0.5.0.md) | Release 0.5.0 on separate machines: its gain, 38 entangled qubits in a bucket, and scaling |
