@@ -77,7 +77,7 @@ The third cluster is a store in a folder. Its `reserve` of 16 MiB does not pack,
 
 A run that starts from a stored state names that state's run by its full path. No earlier run held a path, and one from the machine that stored it would open nowhere else.
 A cluster knows runs by name, but would have hidden the form that users of folders have. So `tests/compat/programs.py` stores and continues these runs in a mount namespace, at `/mnt`.
-An evolution's steps are its times, so it is stored with a rank held in its fourth step, and interrupted.
+An evolution's steps are its times, so it is stored with a rank held in a later step, and interrupted.
 
 Seven new fields are in no run, and are on the list of known gaps. Most last only while a fault is being handled, as an audit's doubt does.
 The test of the specification had never met a phase with a space in its name.

@@ -76,6 +76,14 @@ def _trotter_steps(run, steps, **resources):
     _evolution(run, steps, _circuit(), range(1, 8), step=hops.build(), **resources)
 
 
+def _imaginary_time(run, steps, **resources):
+    """It is stored after a time so long that the rows' errors need the spectrum's floor."""
+    neel = qshard.CircuitBuilder(2 * _SITES)
+    for qubit in 0, 3, 4, 7:
+        neel.x(qubit)
+    _evolution(run, steps, neel.build(), (1, 6, 12, 13, 14, 16), imaginary=True, **resources)
+
+
 def _greens_function(run, steps, **resources):
     qshard.greens_function(MOUNT / GROUND, [1, 2], run=run, steps=steps, **resources)
 
@@ -115,6 +123,7 @@ PROGRAMS = {
     "client": Program(_client, 58, 61),
     "evolved": Program(_evolution, 3, 7),
     "trotter": Program(_trotter_steps, 3, 7),
+    "imaginary": Program(_imaginary_time, 4, 6),
     "greens-function": Program(_greens_function, 10, 20),
     "spectrum": Program(_spectrum, 10, 30),
     "stored-start": Program(_from_a_stored_state, 2, 5),

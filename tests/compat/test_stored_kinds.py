@@ -46,9 +46,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
     StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
-SINCE_THE_LAST_RELEASE = """
-    EvolutionForm.duration EvolutionForm.is_imaginary Reached.floor Reached.horizon
-"""
+SINCE_THE_LAST_RELEASE = ""
 """Only a release stores runs, so the next one must store some with these."""
 
 
