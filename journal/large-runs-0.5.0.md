@@ -8,6 +8,51 @@ We time both releases in turn on 32 machines, three times each: `su2-linear-28`,
 The links are tunnels that use the machines' own cores, so each machine gets four. To end in time, each workload has its own 32 machines and a coordinator: 528 cores for about 25 minutes, or 220 core-hours.
 One machine of 32 cores first trains the angles, in about 3 core-hours.
 
+### Answer: the bytes fell as counted, and the steps much less
+
+The new release was at 77369153. The machines had four vCPUs of a Zen 5 EPYC, with a round trip of 4 ms, and a coordinator with a ledger folder. Each pair of runs shared its machines, the new release second. Options were the defaults, with `--ranks 32 --min-ranks 32 --optimizer sgd`.
+Energies agreed to 2e-14, and gradient norms to 3e-15. Nothing was retried. The busiest link's time is its bytes, as the kernel counts them, at the rate that `cluster probe` measured. `plan` is that of the new release, from the same probe.
+
+| GB a step | At all interfaces: 0.4.1, new | Times fewer | On the busiest link | `plan`'s for all |
+| --- | --- | --- | --- | --- |
+| `su2-linear-28` | 31.4, 24.9 | 1.26 | 1.00, 0.79 | 24.2 |
+| `lucj-32` | 23.9, 15.6 | 1.53 | 0.86, 0.58 | 16.3 |
+| `uccsd-34` | 67.1, 33.3 | 2.02 | 2.52, 1.28 | 32.0 |
+| `uccsd-mp2-32`, trained | 84.5, 39.7 | 2.13 | 3.10, 1.51 | 52.0 |
+
+**Four threads, and links as they came.** The probes found 1.2 to 1.9 Gbit/s, which is about the full-size sites' 470 Mbit/s a core. Each run gives its second and third step.
+
+| Seconds | 0.4.1 | New | Gain of the medians | Busiest link: 0.4.1, new | `plan` |
+| --- | --- | --- | --- | --- | --- |
+| `su2-linear-28` | 18.4, 17.1; 13.7, 12.9; 11.5, 12.4 | 12.6, 8.3; 12.8, 11.8; 12.6, 10.6 | 1.09 | 5.1, 4.0 | 13.2 |
+| `lucj-32` | 8.3, 7.7; 7.4, 8.7; 10.9, 8.6 | 8.1, 8.6; 8.7, 8.5; 8.1, 8.2 | 1.01 | 4.7, 3.2 | 5.2 |
+| `uccsd-34` | 26.7, 21.9; 20.1, 18.5; 29.2, 21.6 | 20.9, 22.2; 34.0, 31.4; 22.3, 19.2 | **0.98** | 10.8, 5.5 | 14.8 |
+| `uccsd-mp2-32` | 58.4, 48.9; 35.0, 38.7; 53.0, 47.3 | 48.3, 47.8; 31.3, 29.1; 42.7, 42.6 | 1.13 | 17.1, 8.3 | 30.6 |
+| Geometric mean | | | **1.05** | | |
+
+**One thread, and a link of 640 Mbit/s.** That is the same ratio, at these cores' speed. Each node was pinned to one vCPU, which left three to the tunnel. The probes found 380 to 520 Mbit/s. Each run gives its second step.
+
+| Seconds | 0.4.1 | New | Gain of the medians | Busiest link: 0.4.1, new | `plan` |
+| --- | --- | --- | --- | --- | --- |
+| `su2-linear-28` | 25.5, 26.9, 31.5 | 17.8, 23.8, 22.0 | 1.22 | 16.5, 13.1 | 22.6 |
+| `lucj-32` | 19.1, 18.8, 25.6 | 13.7, 16.4, 20.5 | 1.17 | 14.3, 9.6 | 14.9 |
+| `uccsd-34` | 55.1, 57.0, 51.3 | 57.1, 57.9, 40.9 | **0.96** | 38.8, 19.7 | 30.1 |
+| `uccsd-mp2-32` | 112.2, 86.2, 99.5 | 60.5, 65.2, 80.2 | 1.53 | 51.9, 25.2 | 59.5 |
+| Geometric mean | | | **1.20** | | |
+
+We had expected either the links or the cores to limit a step. Neither did: in a traced step of `uccsd-34` on four threads the cores were 60% idle, and the new steps took 1.7 to 5 times their link's time.
+
+- **A few disturbed machines set the pace.** In a step, the hosts withheld 2 to 21% of the time that the median machine wanted, but 26 to 73% of the worst one's, as the kernels' stolen ticks show. Every remap waits for that machine, and fewer bytes do not shorten the wait.
+- **The new release computes more.** Its time outside exchanges was 23 to 55% longer on four threads, and 12 to 48% on one. A slow machine magnifies that.
+- **A fifth of a rank's main thread was serial Python,** in a profile of the last 7 s of a step of `uccsd-34`. It built the tables of kept states and of slices again in every step. 6c518448 and 9ad1c656 have since removed most of that.
+
+A fetch that was over its limit lost the records of the last five capped runs of `uccsd-34`. Their times and energies are those that we had read before, and their link's bytes are those of the uncapped runs.
+These two clusters cost 270 core-hours.
+
+### The same on calm machines?
+
+To tell the release's cost from the hosts', we repeat the capped case with the newest code, on the machines of the largest cluster that lose the least time to their hosts. Two groups of 33 machines with two cores, for 18 minutes, cost 40 core-hours.
+
 ## Are the new passes right at full size?
 
 Kept states, the grid and the store have only met states of one machine's size. We repeat the [entangled state of 38 qubits](large-runs-0.4.0.md), whose energy and derivatives ffsim gives exactly, with the whole cluster in a bucket.
