@@ -45,7 +45,7 @@ Pinning anew was weaker, since it compared today's code with itself. The release
 | `test_scene`, new | It tests the harness | Its tests of cuts, disks and aim only add. One pins the repeated blow, below |
 | `test_lost_ranks`, 64 ranks to 60 | The survivors' bytes are held to 1.5 times 0.4.1's figure for 64 ranks, not today's | **Weaker as a ratio,** which is now 1.56 and was 1.498. In bytes it is as strict: 20.25 shards where 20.32 were allowed. The busiest survivor sends 19.5, and sent 20.3 |
 | `test_ordering` | The median lowest bit of a remap must be 14, not 3 above that of a plan without an order | **Weaker as a gain,** which is now 2. The plan without an order rose from 11 to 12. The ordered one has 14 in both releases, which is what the old test asked of it |
-| `test_kept_states` on a cluster, new | Without spare memory a step must send 1.15 times as much, not 1.2. The sector's case is marked slow | **Weaker than its first form** in those two respects, and as strict in its bits. The first form tested a design that was replaced, and counted bytes before packing |
+| `test_kept_states` on a cluster, new | Without spare memory a step must send 1.15 times as much, not 1.2. The sector's case is marked slow | Was weaker than its first form. **The limit is 1.2 again:** the three cases gave 1.32, 1.38 and 1.40. The sector's case passes, but stays slow, since it needs a state of real size |
 | `test_rank_counts`, new | Twice the ranks may send 1.3 times as much, but `uccsd-34` 1.4, 1.4 and 1.75 | **Weaker than its first form,** which excused only 512 ranks |
 | `Scene.strike` | A blow that met a voluntary move and aborted nothing is repeated, up to four times | **Weaker,** see below |
 

@@ -82,7 +82,7 @@ def test_a_handover_a_checkpoint_and_machines_without_room_change_no_bit(storage
     seen += events
     assert fingerprint(client, "a") == wanted
     sent = [step.wire_bytes for step in steps_in(seen)]
-    assert sent[4] > 1.15 * sent[0]
+    assert sent[4] > 1.2 * sent[0]
 
 
 def test_a_run_lends_its_spare_memory_to_another_and_takes_it_back(standing):
@@ -93,7 +93,7 @@ def test_a_run_lends_its_spare_memory_to_another_and_takes_it_back(standing):
     list(clusters.train(roomy.client, "until-both-are-ready", 1, min_ranks=4))
 
     def is_slow(event):
-        return getattr(event, "wire_bytes", 0) > 1.15 * clean[1].wire_bytes
+        return getattr(event, "wire_bytes", 0) > 1.2 * clean[1].wire_bytes
 
     events = train(roomy, "a", problem, ENDLESS)
     assert not any(map(is_slow, until_step(events, step=2)))
