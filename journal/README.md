@@ -115,6 +115,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [one-schedule.md](one-schedule.md) | One rule and two queues for all computing and sending |
 | | [where-the-time-goes.md](where-the-time-goes.md) | A step on 512 ranks: computing, sending and waiting |
 | | [speed-over-0.4.1.md](speed-over-0.4.1.md) | Whole steps with all levers, against the last release |
+| | [serial-work.md](serial-work.md) | Tables that one thread built in every step, and what still keeps steps from their links |
 | | [small-messages.md](small-messages.md) | Posting, hops, and ranks that share a machine |
 | | [sector-remaps.md](sector-remaps.md) | What 16 ranks cost a sector, and how many global bits to take |
 | | [wire.md](wire.md) | Authentication |
