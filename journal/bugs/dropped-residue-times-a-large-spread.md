@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The lowering's budget of 2.1e-11 bounded the change of the state, whatever H was. A mean changes by up to twice that times the operator's spread.
 
-**Fix.** `Rules.for_operators` sizes the budgets by the largest of H and the observables, so that a mean moves by at most 3e-11.
+**Fix.** `Rules.for_problem` sizes the budgets by the largest of H and the observables, so that a mean moves by at most 3e-11.
 Errors above 1e-13 each are held to the sum of the coefficients' sizes, which no state's spread exceeds. All errors together are held to the root of the sum of their squares, which is the spread of a random state.
 The noise of rebuilding, about 1e-16 a gate, counts only against the terms that flip qubits. A molecule's large terms are diagonal, and would cut the longest transpiled circuit that keeps its sector several times over.
 What does not fit is executed as written. A stored plan keeps its bits, and a run's later analysis is planned for its own observables.
@@ -22,8 +22,20 @@ The test of 500 angles of 9e-16 showed a second fault: the measurement of that n
 
 **The same for terms.** Water with a further 3e-13 X0 Z1 X2 lost that term, which an evolution multiplies by its time. Beyond the time 10, H's budgets now shrink with the longest time.
 
+**An independent attempt** then found three more multipliers: a loss's weight on the energy (3.8e-9 at 2,000), on a fidelity (2.2e-10 at 50), and 5,000 repetitions of a step (4.5e-10). Repetitions now divide the budgets. The weights did too at first, but changing them must compile nothing. So a loss removes no error above 1e-13. What is removed from H, at most 3.2e-12, is still multiplied by the energy's weight.
+A circuit that acts on a stored start had kept the old budgets too. A second round found these:
+
+| Found | Fix |
+| --- | --- |
+| An evolution kept a sector that 2e-12 X0 leaves, and a mean was off by 3.6e-10. The test for leaving was the variance's, which is of second order, and passes terms of 1e-8 | A leak counts in full against H's budget, which also shrinks with the observables' spread |
+| A spectrum's weights were off by 3.4e-10 | Spectra remove no error above 1e-13 |
+| The derivative of a parameter with 40 uses was off by 2.8e-10 | Its factors are added up for errors above 1e-13 |
+| The first fix cost HCl its sector in a file of 378 gates with pi to 15 digits, since core energies made the root large | Errors up to 2e-14 count only against terms that flip qubits |
+
+Reading for these showed that a search chose its storage with the old budgets, and planned with the new. Both now take the problem's.
+
 **Cost.** Of the corpus's first 220 transpiled circuits, 218 have a sector. With sums of sizes from 23 to 300, 6 or 7 of them lose it. All are from Qiskit's levels 2 and 3, whose synthesis errs by up to 5e-12.
 
-**What remains unproven.** For errors below 1e-13 each, the random state's spread stands in for the true one. To pass 1e-10, dozens of them must push one way, in a state whose spread is over three times as large. For noise it takes a diagonal term of size w whose value is uncertain, and about 100,000 / w gates that all err one way.
+**What remains unproven.** For errors below 1e-13 each, the random state's spread stands in for the true one. To pass 1e-10, dozens of them must push one way, in a state whose spread is over three times as large. For errors up to 2e-14 it takes a diagonal term of size w whose value is uncertain, and 2,500 / w gates or more that all err one way.
 
 **Test.** `tests/api/test_removed_errors.py`

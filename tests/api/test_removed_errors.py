@@ -67,11 +67,65 @@ def test_a_long_evolution_keeps_a_term_that_a_short_one_may_drop(storage):
     assert removed(1.0) >= 3e-13 and 1e3 * removed(1e3) < 3e-11
 
 
+def test_a_loss_s_weights_count(cluster):
+    def value(angle, loss):
+        return qshard.evaluate(paired([angle]), loss, [0.0], ranks=2, cluster=cluster).energy
+
+    flip = qshard.PauliSum.from_terms([(0.1, "X4")])
+    assert value(5e-12, qshard.Loss(flip, energy=2e3)) == pytest.approx(1e-9, abs=PROMISED)
+    target = qshard.CircuitBuilder(8).x(0).x(1).h(4).build(), []
+    fidelity = 25 * np.cos(0.35) ** 2 * (1 + 1e-11)
+    loss = qshard.Loss(fidelities=[(50.0, target)])
+    assert value(1e-11, loss) == pytest.approx(fidelity, abs=PROMISED)
+
+
+def test_a_step_s_repetitions_count(cluster):
+    step = qshard.CircuitBuilder(8).ry(9e-14, 4).fermionic_double(0.3, 0, 1, 6, 7).build()
+    found = qshard.evolve((paired([]), [0.0]), field(10), [200], step=step, cluster=cluster)
+    assert found.energies == pytest.approx([1 + 10 * 200 * 9e-14], abs=PROMISED, rel=0)
+
+
+def test_a_circuit_on_a_stored_start_keeps_them(cluster, tmp_path):
+    given = (paired([]), [0.0]), field(0), [0.0]
+    start = qshard.evolve(*given, run=tmp_path / "start", cluster=cluster).state
+    circuit = qshard.CircuitBuilder(8).ry(9e-14, 4).build()
+    found = qshard.evaluate(circuit, field(3000), start=start, cluster=cluster)
+    assert found.energy == pytest.approx(1 + 3000 * 9e-14, abs=PROMISED)
+
+
+@pytest.mark.parametrize("leak", [2e-12, 3e-9])
+def test_an_evolution_follows_a_term_that_leaves_the_sector(leak, cluster):
+    terms = [(1.0, f"Z{k} Z{k + 1}") for k in range(3, 7)]
+    operator = qshard.PauliSum.from_terms([*terms, (1, "X4 Z5 X6"), (1, "Y4 Z5 Y6"), (leak, "X0")])
+    start = qshard.CircuitBuilder(8).x(0).x(3).x(4).x(7).build()
+    observed = {"y": qshard.PauliSum.from_terms([(10.0, "Y0")])}
+    found = qshard.evolve(start, operator, [9.0], observed, cluster=cluster)
+    assert found.values["y"] == pytest.approx([10 * 2 * leak * 9], abs=PROMISED)
+
+
+def test_a_spectrum_s_weights_keep_them(cluster):
+    probe = qshard.PauliSum.from_terms([(3.0, "X4"), (3.0, "Z5")])
+    state, operator = (paired([1.9e-11]), [0.3]), qshard.PauliSum.from_terms([(0.1, "Z4")])
+    found = qshard.spectrum(state, probe, hamiltonian=operator, steps=4, cluster=cluster)
+    assert found.weights.sum() == pytest.approx(18 * (1 + 1.9e-11), abs=PROMISED)
+
+
+def test_a_parameter_s_uses_add_up(cluster):
+    builder = qshard.CircuitBuilder(8).x(0).x(1).ry(7e-12, 4)
+    builder, angle = builder.ry(0.7, 2).cx(2, 3).cx(2, 0).cx(2, 1), builder.parameter()
+    for _ in range(40):
+        builder.rz(angle, 4).fermionic_double(0.3, 0, 1, 6, 7).cz(4, 5)
+    given = builder.build(), qshard.PauliSum.from_terms([(1.0, "Y4")]), [0.0]
+    found = qshard.evaluate(*given, gradient=True, ranks=2, cluster=cluster)
+    assert found.gradient == pytest.approx([40 * 7e-12], abs=PROMISED)
+
+
 def test_quarter_turns_to_14_digits_keep_their_sector_under_a_large_operator():
     quarter, builder = round(np.pi / 2, 13), qshard.CircuitBuilder(8).x(0).x(1).x(2).x(3)
     for first in [*range(7)] * 4:
         angle = builder.parameter()
         builder.rxx(angle, first, first + 1).rx(quarter, first).rx(quarter, first + 1)
         builder.rzz(angle, first, first + 1).rx(-quarter, first).rx(-quarter, first + 1)
-    operator = qshard.chemistry.jordan_wigner(qshard.hubbard(4, u=16.0))
+    core = qshard.PauliSum.from_terms([(100.0, "Z0"), (100.0, "Z1")])
+    operator = qshard.chemistry.jordan_wigner(qshard.hubbard(4, u=16.0)) + core
     assert Planner(Problem(builder.build(), operator)).circuit.counted_qubits == 8

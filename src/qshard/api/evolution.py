@@ -114,7 +114,7 @@ def evolve(
         raise InputError("an evolution that is detached needs a run")
     with started(resources, detach) as (connection, options):
         given = state, hamiltonian, [*observables.values()], spin_order
-        duration = float(abs(moments).max()) if step is None else 0.0
+        duration = float(abs(moments).max())
         problem, start = evolution_problem(connection, options, *given, imaginary, step, duration)
         assert problem.hamiltonian is not None
         weight = abs(problem.hamiltonian.coefficients).sum()

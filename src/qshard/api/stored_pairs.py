@@ -6,6 +6,7 @@ from qshard.api.connection import Connection
 from qshard.api.run_states import StateSource, finer_shape
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import Options
+from qshard.compiler.lowering.angles import USUAL_RULES
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.search_space import space_holding, span_of
 from qshard.model.pauli import PauliSum
@@ -30,7 +31,8 @@ def answer_between_stored(
         other.problem.circuit, None, observables, density_matrices, is_transition=True
     )
     span = span_of(stored.problem)
-    flips = [*span.flips, span.reference ^ lower(problem.circuit).initial]
+    lowered = lower(problem.circuit, USUAL_RULES.for_problem(problem))
+    flips = [*span.flips, span.reference ^ lowered.initial]
     if other.stored:
         flips += (second := span_of(other.problem)).flips
         span = span if span.conserved == second.conserved else span._replace(conserved=())

@@ -41,7 +41,7 @@ def plan_for(
     lender: Lender | None = None,
 ) -> Plan:
     """Plan all phases of the problem on this shape, with the planner that its storage needs."""
-    allowance = rules.most * (2 if problem.bra else 1) - circuit.rounding
+    allowance = rules.most.total * (2 if problem.bra else 1) - circuit.rounding
     if circuit.start:
         circuit = with_normalised_start(circuit)
     plan = Plan(

@@ -42,7 +42,7 @@ def grown_plan(
     problem, screening = start.grown(generators, layers), plan.screening
     assert screening
     require_planner(plan.planner_version)
-    rules = Rules(strict=plan.strict).for_operators(start.operators)
+    rules = Rules(strict=plan.strict).for_problem(start)
     earlier = max(screening.parameters - len(start.circuit.parameters), 0)
     first = start.grown(generators[:earlier]).circuit
     added = problem.circuit.gates[len(first.gates) :]
@@ -68,7 +68,7 @@ def grown_plan(
 def _grown_evenly(before: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape) -> Plan:
     """Plan a round with even storage. Its pool keeps the passes of H psi that it had `before`."""
     assert before.screening
-    rules = Rules(strict=before.strict).for_operators(problem.operators)
+    rules = Rules(strict=before.strict).for_problem(problem)
     layout = before.start_layout
     full = Shape(shape.qubits, True, 0)
     halving = Halving(problem, circuit, full, rules.for_angles(circuit.angles).share)

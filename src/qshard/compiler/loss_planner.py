@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.arithmetic.plan import Plan, PlannedLoss, target_phase
-from qshard.arithmetic.terms import terms_of
+from qshard.arithmetic.terms import Terms, terms_of
 from qshard.compiler.assembly import plan_for
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.angles import Rules
@@ -28,9 +28,9 @@ from qshard.model.problem import Problem
 from qshard.model.search import Space
 from qshard.numerics.gf2 import echelon_form, units
 from qshard.state.layout import Shape
-from qshard.state.sector import Storage
+from qshard.state.sector import Sector, Storage
 
-_STRICT = Rules(strict=True)
+_STRICT = Rules(strict=True).for_any_weights()
 """A target is made only once, so it can do without what holds only at small angles."""
 
 
@@ -48,6 +48,7 @@ class LossPlanner(Planner):
         gradient: bool,
         storage: Storage,
         strict: bool,
+        rules: Rules | None = None,
     ) -> None:
         if storage in ("half", "even"):
             raise InputError(
@@ -58,7 +59,9 @@ class LossPlanner(Planner):
                 "fidelities, the variance and the natural gradient need a fixed circuit and fixed "
                 "orbitals. Grow or relax on the energy first, and then train that run's circuit"
             )
-        super().__init__(problem, layout, gradient=gradient, storage=storage, strict=strict)
+        super().__init__(
+            problem, layout, gradient=gradient, storage=storage, strict=strict, rules=rules
+        )
         self._form, self.vectors = form, 2 + form.targets
         self._real &= all(each.real for each in form.spans)
         self._also_hold([lower(each, _STRICT) for each in form.circuits])
@@ -75,7 +78,7 @@ class LossPlanner(Planner):
         for holding in self._ever_wider():
             shapes = sector_shapes(problem, holding, swept, full, ranks, self.storage)
             sector = shapes[0].sector if shapes and self._form.has_variance else None
-            if not (sector and len(leaving_terms(terms_of(problem.hamiltonian, full), sector))):
+            if not (sector and self._leaves(terms_of(problem.hamiltonian, full), sector)):
                 return shapes or full_splits(full, ranks)
         if self.storage != "auto":
             raise InputError(
@@ -83,6 +86,10 @@ class LossPlanner(Planner):
                 "the number of particles. Use --storage auto"
             )
         return full_splits(full, ranks)
+
+    def _leaves(self, terms: Terms, sector: Sector) -> bool:
+        """Whether H leads out of the sector by enough to show."""
+        return bool(len(leaving_terms(terms, sector)))
 
     def space_on(self, shape: Shape) -> Space:
         """Describe all the states that the storage was chosen for."""

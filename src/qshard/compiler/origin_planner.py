@@ -46,7 +46,7 @@ class OriginPlanner(LossPlanner):
         own = replace(problem, circuit=stand_in, hamiltonian=operator)
         form = replace(form, spans=(*form.spans, origin.span))
         super().__init__(own, form, None, gradient=gradient, storage=storage, strict=True)
-        self._sweep = replace(lower_for_any_state(given), initial=self._own.initial)
+        self._sweep = replace(lower_for_any_state(given, self._rules), initial=self._own.initial)
         self._also_hold([*self._others, self._sweep])
         self._origin, self.vectors = origin, self.vectors if self._is_trained else 1
 

@@ -68,6 +68,7 @@ class Planner:
     A `hasty` plan is for one rank, and for a problem that `is_tiny`. It takes the circuit as it
     was written, tapers nothing, and has tiles as large as the state, so no more ranks can use it.
     A `strict` plan has no `Drift`, and so is right at any parameters.
+    Any `rules` replace those that suit the problem.
     """
 
     _fixes_storage = False
@@ -82,6 +83,7 @@ class Planner:
         storage: Storage = "full",
         hasty: bool = False,
         strict: bool = False,
+        rules: Rules | None = None,
     ) -> None:
         _check(problem, layout)
         is_only_read = storage in ("half", "even") and problem.hamiltonian is None
@@ -89,7 +91,7 @@ class Planner:
         self.storage: Storage = "sector" if storage == "even" else storage
         self._must_be_even = storage == "even" and not problem.is_analysed
         self._hasty = hasty
-        self._rules = Rules(strict=strict).for_operators(problem.operators)
+        self._rules = rules or Rules(strict=strict).for_problem(problem)
         if hasty:
             self.problem, self._flipped = problem, 0
             self.circuit = lower_whole(problem.circuit, self._rules, searches=False)

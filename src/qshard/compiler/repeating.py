@@ -60,7 +60,7 @@ def _plan_operator(problem: Problem, shape: Shape, rules: Rules) -> tuple[dict[s
         no_gates = LoweredCircuit(qubits, space.reference, (), (), space.real, tuple(range(qubits)))
         step = plan_for(problem, no_gates, shape, None, True, rules)
         return step.phases, step.cleanup
-    unit = noise_unit(operator, problem.evolution)
+    unit = noise_unit(operator, problem.largest_unit)
     planned = plan_hamiltonian(operator, shape, unit=unit, keeps_basis=True)
     phase = Phase("operator", planned.passes, 2, constant=operator.constant)
     return {"hamiltonian": phase}, planned.cleanup

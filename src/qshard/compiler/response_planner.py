@@ -8,6 +8,7 @@ from qshard import codec
 from qshard.arithmetic.plan import Plan, PlannedResponse, observable_phase
 from qshard.compiler.assembly import plan_for
 from qshard.compiler.repeating import with_repeating_operators
+from qshard.compiler.response_routes import state_rules
 from qshard.compiler.space_planner import SpacePlanner
 from qshard.errors import InputError
 from qshard.model.problem import Problem
@@ -31,7 +32,7 @@ class PartPlanner(SpacePlanner):
         own = Problem(
             circuit, tested, (), problem.density_matrices, space=part.space, response=(part,)
         )
-        super().__init__(own, part.space, layout, strict=True)
+        super().__init__(own, part.space, layout, True, state_rules(problem))
 
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.terms import Terms, is_real, terms_of
 from qshard.compiler.evolution_planner import EvolutionPlanner
+from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.search_space import in_sector
 from qshard.compiler.sector.leaving import leaving_terms, reached_outside
 from qshard.compiler.sector.paulis import can_stay
@@ -51,12 +52,19 @@ class Route(NamedTuple):
     image: Space
 
 
+def state_rules(problem: Problem) -> Rules:
+    """Return the rules for the state's circuit, by which all parts agree on what it conserves."""
+    rules = Rules(strict=True).for_problem(problem)
+    return rules if problem.hamiltonian is None else rules.for_any_weights()
+
+
 class Router:
     """Routes operators that act on a problem's state, which may be stored with this `span`."""
 
     def __init__(self, problem: Problem, span: StoredSpan | None, storage: Storage) -> None:
         assert problem.hamiltonian is not None
-        planner = EvolutionPlanner(problem, EvolutionForm(True, None, span), None, storage, True)
+        form = EvolutionForm(True, None, span)
+        planner = EvolutionPlanner(problem, form, None, storage, True, state_rules(problem))
         self._shape = shape = planner.shapes(1)[0]
         self._own, self._qubits = planner.space_on(shape), problem.circuit.qubits
         self._hamiltonian = terms_of(problem.hamiltonian, shape)

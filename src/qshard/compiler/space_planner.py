@@ -11,6 +11,7 @@ from qshard.compiler.assembly import plan_for
 from qshard.compiler.evolution_planner import EvolutionPlanner
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.loss_planner import LossPlanner
+from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.origin_planner import OriginPlanner
 from qshard.compiler.planner import Planner
 from qshard.compiler.repeating import with_repeating_operators
@@ -52,11 +53,18 @@ class SpacePlanner(Planner):
     _fixes_storage = True
 
     def __init__(
-        self, problem: Problem, space: Space, layout: Sequence[int] | None, strict: bool
+        self,
+        problem: Problem,
+        space: Space,
+        layout: Sequence[int] | None,
+        strict: bool,
+        rules: Rules | None = None,
     ) -> None:
         if space.real:
             problem = replace(problem, observables=tuple(map(_real_part, problem.observables)))
-        super().__init__(problem, layout, gradient=False, storage="auto", strict=strict)
+        super().__init__(
+            problem, layout, gradient=False, storage="auto", strict=strict, rules=rules
+        )
         self._space, self._real, self.vectors = space, space.real, space.vectors
 
     def shapes(self, ranks: int) -> list[Shape]:

@@ -18,4 +18,4 @@ class EvolutionForm(Struct, frozen=True, eq=False):
     span: StoredSpan | None = field(name="span", default=None)
     """Of a start that a run has stored. The problem's circuit then only makes its reference."""
     duration: float | UnsetType = field(name="duration", default=UNSET)
-    """The longest time for which the Hamiltonian acts, if that is beyond `SHORT_TIME`."""
+    """The longest of its times, if that is beyond `SHORT_TIME`."""

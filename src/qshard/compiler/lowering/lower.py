@@ -54,12 +54,8 @@ def lower(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
 def _with_other_openings(circuit: Circuit, rules: Rules) -> Iterator[LoweredCircuit]:
     rules = _rules_for(circuit, rules)
     for state, start, rest in replacements(circuit):
-        if (
-            state.dropped > rules.share * rules.most
-            or state.coarse > rules.share * rules.most_coarse
-        ):
+        if not (left := rules.after(state.parts)):
             continue
-        left = rules._replace(most=rules.most - (state.dropped and state.dropped / rules.share))
         lowered = lower_whole(replace(circuit, gates=[*start, *rest]), left)
         yield replace(lowered, rounding=lowered.rounding + state.dropped)
         parts = primitive_gates(replace(circuit, gates=rest))
@@ -81,7 +77,7 @@ def lower_whole(
     return _finished(circuit.qubits, _best_candidate(circuit, rules, searches))
 
 
-def lower_for_any_state(circuit: Circuit) -> LoweredCircuit:
+def lower_for_any_state(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
     """Lower a circuit to operations with its whole matrix, and not only with its first column."""
     gates = [
         replace(gate, name="unitary", matrix=SWAP_MATRIX) if gate.name == "swap" else gate
@@ -89,7 +85,9 @@ def lower_for_any_state(circuit: Circuit) -> LoweredCircuit:
     ]
     candidates = []
     for any_width in False, True:
-        split = SplitCircuit(circuit.qubits, gates, AngleTable(Rules(strict=True)), any_width)
+        split = SplitCircuit(
+            circuit.qubits, gates, AngleTable(rules._replace(strict=True)), any_width
+        )
         with suppress(TooManyTermsError):
             _, operations = remove_cliffords(split, any_width, on_any_state=True)
             merged = _merged(operations, split.angles)
@@ -182,7 +180,7 @@ def _rebuilt(
     initial, operations = rebuilt.initial, _merged(rebuilt.operations, angles)
     if given or rebuilt.opening:
         start = rebuilt_start(rebuilt, given or SparseState.basis(0))
-        if not (start and angles.may_round(start.dropped, start.coarse)):
+        if not (start and angles.may_round(start.dropped.total, start.dropped)):
             return
         parts = primitive_gates(Circuit(qubits, [], start.gates))
         _, _, initial, opening = _candidate(SplitCircuit(qubits, parts, angles, True), True)

@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 
 from qshard.arithmetic.terms import PAIR_PATTERNS, Doubles, Hops, Moves, Terms
 from qshard.arrays import Floats, Ints
-from qshard.model.evolution import SHORT_TIME, EvolutionForm
 from qshard.model.pauli import PauliSum
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.layout import Shape, mask_of, members_of
@@ -53,14 +52,10 @@ class Excitations(Struct, frozen=True, eq=False):
         return sorted([modes & self.spin_up, modes & ~self.spin_up], key=int.bit_count)[::-1]
 
 
-def noise_unit(operator: PauliSum, evolution: EvolutionForm | None = None) -> float:
-    """Rounding noise follows the size of a small operator, such as one in joules.
-
-    An evolution multiplies whatever is removed by its duration.
-    """
+def noise_unit(operator: PauliSum, largest: float = 1.0) -> float:
+    """Rounding noise follows the size of a small operator, such as one in joules."""
     weight = math.fsum(np.abs(operator.coefficients).tolist())
-    unit = weight if 0 < weight < 1 else 1.0
-    return min(unit, SHORT_TIME / evolution.duration) if evolution and evolution.duration else unit
+    return weight if 0 < weight < largest else largest
 
 
 def jordan_wigner_string(flips: Ints) -> Ints:

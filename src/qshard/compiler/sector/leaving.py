@@ -1,5 +1,6 @@
 """The terms of an operator that take a state out of its sector. Only the variance needs them."""
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -43,15 +44,7 @@ def leaving_terms(terms: Terms, sector: Sector) -> Terms:
 
     Flips are left out as long as that changes the variance by no more than rounding does.
     """
-    labels, is_outside = labels_of(terms.x, sector.labels), _is_outside(sector)
-    _, firsts, kind = np.unique(flip_widths(terms.x, sector), True, True)
-    leaves = np.any(reaches(terms.x[firsts], sector, _pairs(is_outside)), axis=1)[kind]
-    weights = np.abs(terms.coefficients) * (leaves | (labels != 0))
-    for chosen, width in _resolved(terms, sector, leaves & (labels == 0)):
-        each = _elements(terms[chosen], width, sector)
-        is_out = np.pad(is_outside, width)[*_counts_after(width, sector) + width].any(axis=0)
-        weights[chosen] = 0.0
-        weights[chosen[each.firsts]] = (each.sizes * is_out[each.rows]).max(axis=1)
+    labels, weights = labels_of(terms.x, sector.labels), _leaving_weights(terms, sector)
     _, firsts, flip_of = np.unique(terms.x, True, True)
     by_flip, is_kept = np.bincount(flip_of, weights), np.zeros(len(firsts), bool)
     for label in np.unique(labels):  # Their images are orthogonal.
@@ -61,6 +54,24 @@ def leaving_terms(terms: Terms, sector: Sector) -> Terms:
         change = left_out * (2 * left_out[-1] - left_out) * sector.order
         is_kept[own] = _matters(left_out, change, terms)
     return terms[is_kept[flip_of]]
+
+
+def leak_of(terms: Terms, sector: Sector) -> float:
+    """Bound the length of what the terms take out of the sector, from any unit vector."""
+    return math.fsum(_leaving_weights(terms, sector).tolist())
+
+
+def _leaving_weights(terms: Terms, sector: Sector) -> Floats:
+    labels, is_outside = labels_of(terms.x, sector.labels), _is_outside(sector)
+    _, firsts, kind = np.unique(flip_widths(terms.x, sector), True, True)
+    leaves = np.any(reaches(terms.x[firsts], sector, _pairs(is_outside)), axis=1)[kind]
+    weights: Floats = np.abs(terms.coefficients) * (leaves | (labels != 0))
+    for chosen, width in _resolved(terms, sector, leaves & (labels == 0)):
+        each = _elements(terms[chosen], width, sector)
+        is_out = np.pad(is_outside, width)[*_counts_after(width, sector) + width].any(axis=0)
+        weights[chosen] = 0.0
+        weights[chosen[each.firsts]] = (each.sizes * is_out[each.rows]).max(axis=1)
+    return weights
 
 
 def reached_outside(terms: Terms, sector: Sector, label: int) -> Sector:

@@ -66,7 +66,7 @@ def with_sector_phases(
 
         With two vectors it ends in the layout of the `entry`, where the adjoint sweep begins.
         """
-        unit = noise_unit(operator, problem.evolution)
+        unit = noise_unit(operator, problem.largest_unit)
         terms = without_symmetry_noise(
             terms_of(operator, shape), shape, _flips(gates, problem), unit
         )
