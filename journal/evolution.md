@@ -16,8 +16,9 @@ A save inside a leg was left out: users who need one can give more times.
 ## Errors that imaginary time grows
 
 An error grows at most as the storage's lowest state does, by exp(-E0 t), and the state by exp(`log_norm`). Their ratio g never falls. It ends at one over the start's overlap with the lowest state, or grows without end.
-So a row's error is at most g - 1 times what was put in: 1e-15 for rounding, what the compiler removed from the start, and what it removed from H, divided by the rate of growth. Observables multiply it by their sizes.
+So a row's error is at most g - 1 times what was put in: 1e-15 for rounding, what the compiler removed from the start, and what it removed from H plus 1e-16 of H's weight, divided by the rate of growth. Observables multiply it by their sizes.
 The row of [the bug](bugs/imaginary-time-grows-rounding.md) at the time 3 shows that rounding had put in 2.5e-17.
+The first version lacked the share of H's weight. An independent attempt then got 1.3e-9 in a committed row, from a Heisenberg chain with a gap of 0.017: every segment rounds alike, for a time of one over the gap. That came to 2.3e-17 of the weight.
 
 | Option | Outcome |
 | --- | --- |
@@ -25,8 +26,8 @@ The row of [the bug](bugs/imaginary-time-grows-rounding.md) at the time 3 shows 
 | A twin with a planted error | Not built. It doubles the time, and adds a vector to memory and to each save. A random error also meets the lowest state by only one over the root of the size, whereas real rounding lies where the amplitudes are |
 | **E0 by Lanczos's method from a random vector** | Chosen. It needs only psi and lam. E0 must be right to 1/t, which takes about 10 sqrt(t × width) steps without any gap. One estimate serves until four times its time, and is stored with the state |
 
-The field of the bug stops at the time 0.8. A Heisenberg chain of 8 in its highest spin stops at 2, with its last row right to 3e-15. H4 and water from Hartree-Fock go on to the time 30, and a Néel state to 400.
-The price is needless stops: the bound takes all rounding to point at the lowest state. So a start whose overlap with it is below about 1e-5 stops too, or below 1e-3 beside an observable of size 100.
+The field of the bug stops at the time 0.8. A Heisenberg chain of 8 in its highest spin stops near 2, with its last row right to 3e-15. H4 and water from Hartree-Fock go on to the time 30, and a Néel state to 400.
+The price is needless stops: the bound takes all rounding to point at the lowest state. So a start whose overlap with it is below about 1e-5 stops too, or below 1e-3 beside an observable of size 100, and sooner at very long times. A domain wall on 10 sites stops at the time 1.
 Each segment now ends by zeroing the stored states that H cannot reach, so that the estimate may leave them out.
 
 A leg to the time 2,000 had not ended after ten minutes. Each trip searched the request's list of checksums from its front, so a long leg took quadratic time. It now deletes by position.

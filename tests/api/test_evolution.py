@@ -190,6 +190,13 @@ def test_a_chain_s_highest_spin_stays_right_in_every_row_that_is_kept(cluster, t
     assert abs(np.array([kept.energies - 1.75, kept.overlaps - 1])).max() < 1e-10
 
 
+def test_rounding_adds_up_for_as_long_as_a_small_gap_takes_to_show(cluster):
+    start = qshard.CircuitBuilder(2).x(0).h(0).h(1).build()
+    field = qshard.PauliSum.from_terms([(7.0, "X0"), (0.01, "X1")])
+    with pytest.raises(InputError, match="at the time 500,"):
+        qshard.evolve(start, field, [100, 500], imaginary=True, cluster=cluster)
+
+
 def test_a_start_that_overlaps_the_lowest_state_cools_for_long(cluster, tmp_path):
     found = qshard.evolve(neel(4), HUBBARD, [1, 60, 100], SPIN, imaginary=True, cluster=cluster)
     lowest = qshard.exact(HUBBARD, run=tmp_path / "exact", cluster=cluster).energies[0]

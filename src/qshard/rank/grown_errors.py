@@ -20,6 +20,8 @@ _WHAT = "bound on an evolution's errors"
 _ACCURACY = 1e-10
 _ROUNDING = 1e-15
 """What the start and the first segments of the series round into any one state."""
+_ROUNDED_SHARE = 1e-16
+"""Of H's weight. Its products err alike in every segment, as if H had such a term."""
 _HORIZONS = 4
 """An estimate of the lowest energy serves for so many times the time at which it is made."""
 _LOG_OF_ODDS = 14.0
@@ -57,7 +59,8 @@ def _error(operators: Operators, reached: Reached, lowest: float) -> float:
     if (log_growth := min(-lowest * time - reached.log_norm, 100.0)) <= 0:
         return 0.0
     rate = log_growth / time  # At least the energy's height above the lowest.
-    made = _ROUNDING + program.plan.rounding + program.plan.cleanup / rate
+    stray = program.plan.cleanup + _ROUNDED_SHARE * operators.bound
+    made = _ROUNDING + program.plan.rounding + stray / rate
     sizes = (size for name, size in program.operator_weights.items() if name != "hamiltonian")
     return made * (softmath.exp(log_growth) - 1) * max(1.0, rate, *sizes)
 
