@@ -18,7 +18,7 @@ A save inside a leg was left out: users who need one can give more times.
 An error grows at most as the storage's lowest state does, by exp(-E0 t), and the state by exp(`log_norm`). Their ratio g never falls. It ends at one over the start's overlap with the lowest state, or grows without end.
 So a row's error is at most g - 1 times what was put in: 1e-15 for rounding, what the compiler removed from the start, and what it removed from H plus 1e-16 of H's weight, divided by the rate of growth. Observables multiply it by their sizes.
 The row of [the bug](bugs/imaginary-time-grows-rounding.md) at the time 3 shows that rounding had put in 2.5e-17.
-The first version lacked the share of H's weight. An independent attempt then got 1.3e-9 in a committed row, from a Heisenberg chain with a gap of 0.017: every segment rounds alike, for a time of one over the gap. That came to 2.3e-17 of the weight.
+The first version lacked the share of H's weight. An independent attempt then got 1.3e-9 in a committed row, from a Heisenberg chain with a gap of 0.017: every segment rounds alike, for a time of one over the gap. That came to 2.3e-17 of the weight. Counting all of it then refused water from Hartree-Fock beside a large observable, so only the part that has grown counts.
 
 | Option | Outcome |
 | --- | --- |

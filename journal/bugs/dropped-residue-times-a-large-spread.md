@@ -29,6 +29,7 @@ A circuit that acts on a stored start had kept the old budgets too. A second rou
 | --- | --- |
 | An evolution kept a sector that 2e-12 X0 leaves, and a mean was off by 3.6e-10. The test for leaving was the variance's, which is of second order, and passes terms of 1e-8 | A leak counts in full against H's budget, which also shrinks with the observables' spread |
 | A spectrum's weights were off by 3.4e-10 | Spectra remove no error above 1e-13 |
+| An evolution's stored state met a larger observable later, and was off by 1.5e-9 | Nor do evolutions |
 | The derivative of a parameter with 40 uses was off by 2.8e-10 | Its factors are added up for errors above 1e-13 |
 | The first fix cost HCl its sector in a file of 378 gates with pi to 15 digits, since core energies made the root large | Errors up to 2e-14 count only against terms that flip qubits |
 

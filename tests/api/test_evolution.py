@@ -197,6 +197,13 @@ def test_rounding_adds_up_for_as_long_as_a_small_gap_takes_to_show(cluster):
         qshard.evolve(start, field, [100, 500], imaginary=True, cluster=cluster)
 
 
+def test_a_start_near_the_lowest_state_cools_beside_a_large_observable(cluster):
+    field = qshard.PauliSum.from_terms([(-100.0, "Z0"), (-1.0, "Z1"), (0.2, "X1")])
+    start, observed = qshard.CircuitBuilder(2).build(), {"large": 50 * field}
+    found = qshard.evolve(start, field, [20], observed, imaginary=True, cluster=cluster)
+    assert found.energies == pytest.approx([-100 - np.sqrt(1.04)], abs=1e-10)
+
+
 def test_a_start_that_overlaps_the_lowest_state_cools_for_long(cluster, tmp_path):
     found = qshard.evolve(neel(4), HUBBARD, [1, 60, 100], SPIN, imaginary=True, cluster=cluster)
     lowest = qshard.exact(HUBBARD, run=tmp_path / "exact", cluster=cluster).energies[0]

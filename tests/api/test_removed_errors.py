@@ -85,6 +85,13 @@ def test_a_step_s_repetitions_count(cluster):
     assert found.energies == pytest.approx([1 + 10 * 200 * 9e-14], abs=PROMISED, rel=0)
 
 
+def test_an_evolved_state_keeps_them_for_a_later_observable(cluster, tmp_path):
+    given = (paired([1.9e-11]), [0.0]), qshard.PauliSum.from_terms([(0.1, "Z4")]), [0.0]
+    qshard.evolve(*given, run=tmp_path / "r", cluster=cluster)
+    found = qshard.analyze(run=tmp_path / "r", observables=[field(80)], cluster=cluster)
+    assert found.observables[0] == pytest.approx(1 + 80 * 1.9e-11, abs=PROMISED)
+
+
 def test_a_circuit_on_a_stored_start_keeps_them(cluster, tmp_path):
     given = (paired([]), [0.0]), field(0), [0.0]
     start = qshard.evolve(*given, run=tmp_path / "start", cluster=cluster).state

@@ -22,6 +22,7 @@ _ROUNDING = 1e-15
 """What the start and the first segments of the series round into any one state."""
 _ROUNDED_SHARE = 1e-16
 """Of H's weight. Its products err alike in every segment, as if H had such a term."""
+_LEAST_GROWTH = 1e-6
 _HORIZONS = 4
 """An estimate of the lowest energy serves for so many times the time at which it is made."""
 _LOG_OF_ODDS = 14.0
@@ -56,13 +57,15 @@ def with_errors_bounded(operators: Operators, reached: Reached) -> Reached:
 def _error(operators: Operators, reached: Reached, lowest: float) -> float:
     """Bound what has grown of the errors in any number of the row, if no energy is lower."""
     program, time = operators.state.program, reached.time
-    if (log_growth := min(-lowest * time - reached.log_norm, 100.0)) <= 0:
+    if (log_growth := min(-lowest * time - reached.log_norm, 100.0)) <= _LEAST_GROWTH:
         return 0.0
     rate = log_growth / time  # At least the energy's height above the lowest.
     stray = program.plan.cleanup + _ROUNDED_SHARE * operators.bound
-    made = _ROUNDING + program.plan.rounding + stray / rate
+    excess = softmath.exp(log_growth) - 1
+    at_start = (_ROUNDING + program.plan.rounding) * excess
+    on_the_way = stray * (excess / rate - time)  # Without growth, it would add up to stray * time.
     sizes = (size for name, size in program.operator_weights.items() if name != "hamiltonian")
-    return made * (softmath.exp(log_growth) - 1) * max(1.0, rate, *sizes)
+    return (at_start + on_the_way) * max(1.0, rate, *sizes)
 
 
 def _lowest_energy(operators: Operators, resolution: float) -> float:

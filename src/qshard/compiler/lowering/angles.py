@@ -91,10 +91,11 @@ class Rules(NamedTuple):
             unseen = (_MOST_IN_A_MEAN / (2 * spread) if spread else math.inf for spread in spreads)
             most = Graded(*map(min, most, unseen))
         rules = self._replace(most=most)
-        return rules.for_any_weights() if problem.loss else rules
+        is_open = problem.loss or problem.evolution or problem.origin
+        return rules.for_any_weights() if is_open else rules
 
     def for_any_weights(self) -> "Rules":
-        """For a loss or a spectrum, whose weights multiply errors and are in no plan."""
+        """For a loss, a spectrum or a stored result. No plan knows what multiplies their errors."""
         return self._replace(most=Graded(self.most.total, self.most.wide / _LARGE_WEIGHT, 0.0))
 
     def magnified(self, gain: float) -> "Rules":
