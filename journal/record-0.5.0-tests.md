@@ -3,7 +3,7 @@
 ## Problem
 
 A test that is changed to pass may no longer catch anything. A model that wrote none of these changes read each beside its reason,
-and measured with both releases where a number had moved. [The record of clients](record-0.5.0.md#fault-tests-that-were-changed) judges the earlier changes.
+and measured with both releases where a number had moved. [The record of clients](record-0.5.0/earlier.md#fault-tests-that-were-changed) judges the earlier changes.
 
 ## Replanned runs got other bits
 

@@ -2,95 +2,114 @@
 
 ## Problem
 
-Stores, second copies, audits, permits and a new schedule had been tested only by those who wrote them. So a model that wrote none of that code
-listed the promises, recorded clients under faults, and judged the record with a checker that shares no code with `faultlab`.
+0.5.0 adds stores, second copies, audits, new kinds of run, and plans that round, keep and lend amplitudes. Their fault tests were written by their authors,
+and [two earlier records](record-0.5.0/earlier.md) left out most of the new kinds. So a model that wrote none of the code listed the promises, recorded clients while machines failed, and checked the record.
+Its recorder and checker are in [`record-0.5.0/`](record-0.5.0/audit.py). They share no code with `faultlab`, and the checker does not import qshard.
+
+## The promises
+
+B is a sentence of the project's brief, P a number on [the page of promises](../docs/reference/promises.md), and M a statement of the manual. The last column names the checker's rule.
+
+| Id | Promise | What the record must show | Rule |
+| --- | --- | --- | --- |
+| B1, P1, P2 | Values are within 1e-10 of a single process's, on any ranks and layout | Every result, status and step of a descent agrees with NumPy, SciPy or PySCF. Requests draw 1 to 5 ranks and a layout | `value` |
+| B2, P4 | A step is saved only with a manifest that names shards, layout, parameters, optimizer state and step | Each status of a training has such a manifest, whose shards leave no gap | `manifest` |
+| B3, P5 | No reported step is lost | It is in every later history with its time of commit, and no read shows fewer steps than anybody had been told | `kept` |
+| B3, P6, P8 | A run resumes with the bits of an undisturbed one, and mixes no steps | Each step, and the final results, plan and optimizer state, have the bits of a twin on one machine | `bits` |
+| B4, P9 | No result comes from a partial state, and each step and request is applied once | As above. Steps reach each client once and in order, up to the last | `once` |
+| P9 | A repeated request undoes nobody's stop | A stopped run stays at its step until a command asks for it | `stop` |
+| B5, P7, P10 | A failed step is retried, and a run goes on by itself or by the same command | No call fails without cause or is silent for 300 s, no node ends, and every run ends as `done` | `ends` |
+| B5, P11 | Nothing is degraded in silence | A step on fewer ranks follows a notice | `announced` |
+| P6, P15 | A client gets only its own problem's results, and a deleted run stays so | Another problem under a run's name is refused. One name is deleted and used for two problems in turn | `identity` |
+| M1 | A store outlives all machines, and copies outlive one disk ([clusters](../docs/guide/cluster.md)) | After a last loss a store's `verify` finds every file without a repair. Elsewhere only the lost disk's files are named, and the repair works | `files` |
+| M2 | Audits and checks accuse no sound machine ([failures](../docs/reference/failures.md)) | No notice speaks of a wrong digest or an audit, and no log has a traceback | `sound` |
+| M3 | A grid changes no value by over 2.5e-11 | No step reports a larger `rounding_bound` | `bound` |
+| M4 | Kept copies and lent amplitudes change no bit | The twin keeps no copies, and has other memory | `bits` |
+| M5 | An extended run equals one that was asked for more steps at first | Six kinds are first asked for half their steps. Their twins are not | `bits` |
+| M6 | A program of `open_run` gets its earlier answers back | SciPy's points, values and gradients are the twin's, also after the program was killed | `bits` |
+| M7 | A detached run goes on with no command | `watch` follows one from step 0 | `once` |
+| M8 | A lost state of `exact` is computed again for whoever reads it | Runs and requests that start from it end, with the twin's bits | `ends` |
 
 ## Method
 
-Five nodes ran in network namespaces, with the default timeouts except `set_aside_s = 8`. Six clients used the API and the command line at once, on four shared run names:
-`train` (Adam, L-BFGS, SGD), `exact`, `simulate --run`, `evaluate`, `analyze`, `sweep`, `status`, `history`, `stop`, `resume`, `delete`, `verify` and `drain`. Problems had 10 or 12 qubits.
+```sh
+sudo python journal/record-0.5.0/audit.py CHECKOUT OUTPUT
+```
 
-Faults were drawn for about 200 s: kills and pauses of processes, nodes and leaders, cuts (one-way too), SIGTERM, empty and old disks, and restarts of all nodes.
-Stores also lost all machines, which came back with other names and addresses. MinIO was killed, paused and cut off, and the folder was hidden under an empty mount.
-Then every run had to finish. A last loss followed, of all machines for a store and otherwise of one worker's disk.
+That records all four ledgers at once: a store in a folder, a store in MinIO, the cluster's own etcd, and a ledger folder. The last two keep amplitudes on the nodes' disks.
+Each has six nodes of three slots in network namespaces, with links of 400 Mbit/s and the default timeouts. The first check also computes the references, which takes ten minutes of one core.
 
-| Promise | What the record must show |
-| --- | --- |
-| 1, 2, 15 | Energies, gradients, amplitudes and overlaps are within 1e-10 of NumPy's and PySCF's, for the problem that was sent |
-| 4, 5 | A reported step is in every later history, with its time of commit. No read goes back |
-| 6, 8, and a schedule changes no bit | Steps, parameters and optimizer state have the bits of undisturbed twins |
-| 7, 10 | Every call ends, no run fails, no log has a traceback, and all runs finish once the faults end |
-| 9 | Steps arrive once and in order. A stop, a deletion or a new length stays until another command changes it |
-| 11 | Each change in the number of ranks is announced |
-| A store outlives all machines, and copies outlive one disk | After the last loss `verify` finds every file without a repair, and `analyze` is right |
-| Audits | They change no bit, and accuse no sound machine |
-| Permits | With all disks empty and no note, etcd waits for `cluster found` |
+**Clients.** Seven work at once. Four take runs to their end, one deletes and reuses a name and makes requests, and two read, follow and stop the others' runs. Each kind has two problems, so that a result of the wrong one shows.
+
+| Runs | Qubits | Reference |
+| --- | --- | --- |
+| `train` by Adam, SPSA, and L-BFGS on the command line; `open_run` with SciPy's BFGS | 10 | The energy at each status's parameters, and every tenth gradient of SciPy's |
+| The natural gradient, and a `sweep` of three points | 10 | The whole descent, with the dense metric |
+| A `Loss` with the variance and two fidelities; a training from a stored state | 14 | The whole descent |
+| `evolve` in real time from a stored state, and on the command line in imaginary time | 14, 10 | Diagonalisation |
+| `spectrum` and `greens_function` of a stored state | 14 | Diagonalisation |
+| `exact` for one and three states, and on the command line for two | 14, 10 | Diagonalisation |
+| `exact` with optimised orbitals | 12 | PySCF's CASCI in those orbitals, and its own CASSCF |
+| `solve` with UCCSD and with ADAPT-VQE | 12 | PySCF's H on the trained amplitudes, and full CI |
+| `simulate --run` on the command line; `evaluate`, `simulate`, `analyze` | 10 to 20 | The state |
+| A training with a grid and kept copies, and one with a grid and lent psi | 20, 24 | The whole descent, with PySCF's H for the second |
+
+The twins' stored plans have the roundings and the `LentPass`, and each recorded run must have its twin's plan, by hash. Copies belong to the placement, so no plan shows them.
+The checker counts the steps that send under 90% of the twin's bytes on as many ranks, and fails if there is none.
+
+**Faults.** One follows another for 330 s, each aimed at the machines of a run that is in mid-course.
+
+- A worker or the leader is killed, paused, cut off, made deaf or mute, split from the other nodes, or replaced with an empty disk.
+- Ranks are killed or paused, one of a node's processes is killed, and a node gets SIGTERM or is drained.
+- All nodes are restarted, and all machines are lost with their disks. In a store the new ones have other names and addresses. With etcd only the three workers are lost.
+- The four clients that own runs are killed, and MinIO is killed, paused and cut off.
+
+Then every run must end, and is read back. A last loss follows, of all machines for a store and otherwise of one, and every run is read again.
+
+**The checker is checked.** After each verdict it gets 41 planted errors, one at a time, and must name each by the right rule. They include 2e-10 in a value of each kind of run, one wrong bit, a repeated,
+skipped, lost or recomputed step, a stale status, an undone stop and a call that never ends.
 
 ## Results
 
-| Ledger | Commit | Calls | Steps told to clients | Faults | Audits begun | Violations |
-| --- | --- | --- | --- | --- | --- | --- |
-| A store in a folder | `7c4827fd` | 552 | 1,951 | 12 | 17 | 0 |
-| A store in MinIO | `7c4827fd`, `44550976` | 747 | 1,025 | 29 | 16 | 0 |
-| Own etcd, no shard folder | `7c4827fd`, `44550976` (twice) | 803 | 1,369 | 27 | 35 | 0 |
-| A ledger folder | `7c4827fd` | 903 | 2,560 | 18 | 30 | 0 |
+The first three rounds ran two ledgers at a time on six cores of an overloaded machine, so they say nothing about times. The second and third had 240 and 270 s of faults.
 
-No promise was broken. The checker was given 15 kinds of planted error, such as one wrong bit, a repeated step, a stale status and a lost file, and found each in every record that had such a call.
+| Commit, seed | Ledger | Calls | Steps told | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `77369153`, 1 | Folder store | 1,388 | 2,979 | 36 | Finding 3 |
+| | MinIO | 1,130 | 2,992 | 32 | None |
+| | etcd | 857 | 2,518 | 28 | None |
+| | Ledger folder | 1,603 | 3,358 | 30 | Finding 1 |
+| `5d509827`, 2 | Folder store | 1,155 | 3,880 | 25 | Finding 2 |
+| | MinIO | 1,234 | 3,318 | 26 | None |
+| | etcd | 1,073 | 3,031 | 22 | None |
+| | Ledger folder | 1,227 | 3,166 | 20 | Finding 4 |
+| `5d509827`, 3 | etcd | 1,182 | 3,383 | 27 | None |
+| | Ledger folder | 1,528 | 4,354 | 29 | None |
 
-The machine was heavily overloaded, so these records are small and say nothing about times. A first try with all four ledgers on three busy cores committed no step, and was given up.
-The first record of etcd drew no fault of a leader, so the later ones drew the heavy faults first. Only the last, of 15 s, removed the notes, and so tested the permit.
-No record of the folder store drew a kill or pause aimed at the leader, though three faults took all its nodes. Single ranks were seldom hit.
+The table leaves out [the recorder's own errors](#where-the-checker-or-the-recorder-was-wrong). No value was wrong, no bit differed from a twin's, and no reported step was lost. The largest error was 1.8e-11.
+
+## What was found
+
+1. **Fixed:** [a run failed for good when the stored state that it reads was lost](bugs/run-fails-when-its-target-is-lost.md).
+2. **Open:** a program of `open_run` that is killed or stopped after its last answer can never end its run. It gets every answer from the ledger, so no job starts, the last audit is not made, and the run stays `stopped`.
+3. **The manual was wrong.** It said that a command waits 600 s for a silent cluster. One that has not yet reached a coordinator waits 10 s, so that a wrong cluster file shows soon. The manual now says so.
+   The checker allows that error only to a new client during a fault of the leader or of all machines, and counts it.
+4. **A limit.** While a lost machine is away, `verify --repair` reports no problem for a file that has one copy left, and leaves the second to the leader, which makes it within seconds.
+   If the machine returns empty before that, the next `verify` names its file.
+
+## Where the checker or the recorder was wrong
+
+- The rule `files` first demanded a clean `verify` right after a repair, and failed by finding 4. Now those two calls may name only the lost disk's files, and a further pair, once all nodes have joined, must end clean.
+- The descent from a stored state ended 3.4e-9 from a reference that began at the true eigenvector, and so did its twin. `exact`'s tolerance leaves 5e-12 at the first step, and the path multiplies that,
+  as it does a nudge of 1e-15 to the reference. At equal parameters the error is 6e-12. So the reference now begins at the stored amplitudes, which are compared with the eigenvector by themselves.
+- The first client took a returned status of `stopped` for an end, and called `analyze` wrongly. So the first record shows values, bits and kept steps, but not that every run ends.
 
 ## Not checked
 
-- That audits find a faulty processor, and `resume --from-audit`. No machine computed wrongly.
-- Damage in memory, on the wire or on disk, full disks and stores, and writes lost in a power cut: kills leave the page cache whole.
-- Handovers, saved positions, overlapped remaps and a simulation that goes on from a stage. The problems were too small for them.
-- `solve`, ADAPT-VQE and optimised orbitals, a shard folder, `saves_on_nodes`, a site's etcd, `cluster import`, and restored ledgers.
-- Promises 3, 12, 13, 14 and 16.
-
-## Fault tests that were changed
-
-The same model read the changes from 0.4.1 to `7c4827fd` in 20 files of fault tests. It found no limit, seed or workload that was loosened. Two expected failures became tests that ask for something else, as the manual now says:
-a deleted run that may be wanted comes back as a stopped `NAME.fork1` (`test_late_deletions.py`), and empty disks with no note wait only with `needs_permit` (`test_traceless_faults.py`).
-
-## A second record: lent psi, kept states and spare memory
-
-Another model, which wrote none of that code, recorded the Python API on five nodes in network namespaces, with a ledger folder and `set_aside_s = 8`. The builds were from `0ae0a352` to `dc3af32e`.
-Circuits had 24 complex or 24 and 25 real qubits, with 12 orbitals of hydrogens. They were planned for 4 ranks and trained by Adam. The stored plans showed which levers they took.
-
-| Promise | What the record must show |
-| --- | --- |
-| 1, 2 | First steps, gradients, and the variance and amplitudes of trained states are within 1e-10 of release 0.4.1. A `Loss` is within 1e-10 of Qulacs with PySCF |
-| 4, 9 | Steps arrive once and in order, and the history has exactly those, with their times |
-| 7, 10 | Every call ends, `verify` finds nothing, and no log has a traceback or reports damage |
-| 8 | Steps, parameters and analyses have the bits of an undisturbed twin, on any ranks and with any spare memory |
-| 11, 12 | What cannot fit is refused with the numbers. Spare memory goes to another job after a step, and comes back |
-
-| Plan | What happened to the run | Steps with the twin's bits |
-| --- | --- | --- |
-| Lends, 4 marks, saved states | A handover, killed and paused leaders, the loss of the leader's machine, a restart of all | 16 of 16 |
-| Lends, 3 marks | A run and a request took its spare memory, with a leader killed meanwhile. Then 1, 2, 3, 5, 7 and 8 ranks, and smaller and unequal machines | 24 of 24 |
-| The same, real | Four handovers, and a SIGTERM | 12 of 12 |
-| Lends, 4 marks | Five notices without a spare. Four went on from saved positions, also after a restart of all and a new leader. A smaller machine began the step again | 7 of 7 |
-| Lends, 3 marks, in three runs | Three ranks killed, two ranks and a machine paused, two handovers, and one pair's flows capped | 24 of 24 |
-| Four lent stops, 3 marks | Two handovers. The client's planner was forced, since it takes no four stops at this size | 5 of 5 |
-| A tour in place, with one mark and with none | Handovers, a lost machine, a killed leader, and then 3 ranks | 13 of 13 |
-| A `Loss` of the energy, the variance and a fidelity | A handover, a killed leader, and then 3 ranks | 6 of 6 |
-
-No value was wrong, and no step was lost or repeated. The largest difference from the other simulators was 4e-14. The checker found a planted wrong bit, a repeated step and a lost history in each record.
-Seven random circuits of 18 or 19 qubits got marks by `spare_memory_gib`. They agreed with Qulacs to 4e-14, and kept their bits on other rank counts.
-
-- **Fixed:** [a client reused a plan for other machines](bugs/client-reused-a-plan-for-other-machines.md).
-- **Fixed later:** [progress stopped under a loss](bugs/progress-stopped-under-a-loss.md). It changes no value.
-- **As documented:** on machines of 0.5 GiB a run that lends psi was refused, and `resume --replan` then went on.
-- **Open, and costing only time:** [a run stays crowded after a machine returns](bugs/crowded-run-stays-short-of-spare-memory.md).
-- **Fixed later:** [a sound link was called 13 times slower](bugs/extra-flows-made-a-link-look-slow.md).
-
-The recorder first looked for ranks at the wrong depth of the process tree. Its kills and pauses of single ranks then hit nothing, and some other faults hit a spare. Those are not counted above, and only the fifth row hit single ranks.
-
-### Not checked in the second record
-
-- That a survey gives a slow pair more flows. The capped pair had 16, but so had a pair that was not capped. That home was a stop of the tours was not confirmed either.
-- Damage in copies and lent blocks, faulty processors, partitions, full disks, etcd and stores.
-- Peak memory against the forecast, other thread counts and instruction sets, over 8 ranks, sectors, ADAPT-VQE, and promises 3, 5, 6 and 13 to 16.
+- P3, P12, P13, P14 and P16: wide gates and indices above 31 bits, peak memory, long runs, secrets, and readers of files. Nor the brief's sizes, or its demands on the design.
+- Faulty processors, and damage in memory, on the wire or on disk. Full disks and stores. Writes lost in a power cut, since a kill leaves the page cache whole.
+- Rolled-back disks and ledgers, the loss of most of etcd's members, a site's etcd, a shard folder, `saves_on_nodes`, `cluster import`, and an unmounted store.
+- The refusal of a step for lack of ranks or memory (P11), the limit of 20 retries, priorities, spares, zones, and the times in which faults are noticed.
+- Handovers and positions saved inside a step, since steps were too short. [An earlier record](record-0.5.0/earlier.md) has both. A `simulate --run` was too short to be struck between its stages.
+- Other thread counts and instruction sets, `--replan`, runs of earlier formats, half and even storage, irreps, kept copies in a sector, several trained states, and the adapters.
+- The paths of Adam, L-BFGS and SPSA are compared only with their twins', and `solve`'s amplitudes are not derived from its parameters a second time.

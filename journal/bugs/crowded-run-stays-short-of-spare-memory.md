@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** an independent attempt (by a model), in a [record under faults](../record-0.5.0.md). It costs time, and changes no bit.
+**Found by** an independent attempt (by a model), in a [record under faults](../record-0.5.0/earlier.md). It costs time, and changes no bit.
 
 **How it shows.** Five nodes have two slots and 1.1 GiB each. A run of 24 complex qubits keeps four states, and has four ranks on four machines, and `spares=1`. One machine is killed, and is back five seconds later.
 The ranks have meanwhile started on three machines, with 181 MiB of spare memory each where 261 are of use. They stayed so for the last six steps, which sent 2,312 MiB instead of 1,928.

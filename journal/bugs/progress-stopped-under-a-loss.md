@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** an independent attempt (by a model), in the nodes' logs of a [record under faults](../record-0.5.0.md).
+**Found by** an independent attempt (by a model), in the nodes' logs of a [record under faults](../record-0.5.0/earlier.md).
 
 **How it showed.** In a request of over a second, the first rank's thread for progress ended with `ValueError: 'hamiltonian' is not in list`. Its estimate then stood still until new ranks started. No value changed.
 
