@@ -157,6 +157,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [fault-evidence.md](fault-evidence.md) | Counting one fault once, and timing without dates |
 | | [record-0.5.0.md](record-0.5.0.md) | An independent record of clients under faults, on four ledgers |
 | | [record-0.5.0-tests.md](record-0.5.0-tests.md) | An independent verdict on each test that changed, and why replanned runs got other bits |
+| | [independent-last-fixes.md](independent-last-fixes.md) | Removed errors, imaginary time, lost targets and the tracer, tried independently |
 | | [slow-machines.md](slow-machines.md) | Finding a slow machine, and when to leave it out |
 | | [damage-checks.md](damage-checks.md) | Damage in memory |
 | | [repeating-work.md](repeating-work.md) | Audits, which find a machine with a lasting defect |
