@@ -18,6 +18,7 @@ The first fix of [dropped residues](bugs/dropped-residue-times-a-large-spread.md
 | The derivative of a parameter that 40 gates use | 2.8e-10 | Right |
 | The observable 8 X, asked later of an evolution's stored state | 1.5e-10 | Right |
 | Imaginary time from a triplet that lies 0.017 above a singlet, at the time 675 | 1.3e-9 | It stops in time |
+| 50 angles of 1.9e-14 under 200 Z, or 5,000 of 9e-16 under 50 Z, which the fix calls unproven | 1.6e-10, 1.9e-10 | Not fixed when the attempt ended |
 
 Each fix also refused or slowed something sound:
 
