@@ -12,4 +12,7 @@ A test even asked for the error, though the promise is that a lost machine costs
 
 **Fix.** The run gives its room up, is queued, and waits for the same repair as a request, at its own priority. After three repairs without a step it fails. A new leader first reads the whole queue, which may hold that repair.
 
-**Test.** `tests/cluster/test_lost_targets.py`, with a run that takes every slot, and a lost leader or a stop during the repair.
+**The first fix could deadlock,** as an independent attempt found. The run withdrew its claim as a refused one does. Any change of the machines wakes such a claim, and no later run is admitted until it is sized, not even the repair.
+The claim now has a state of its own, which nothing wakes.
+
+**Test.** `tests/cluster/test_lost_targets.py`, with a run that takes every slot, and a lost leader, a stop or a new machine during the repair.

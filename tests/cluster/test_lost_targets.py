@@ -25,7 +25,7 @@ def trainer(cluster, start):
     return train
 
 
-@pytest.mark.parametrize("fault", ["none", "leader", "stop"])
+@pytest.mark.parametrize("fault", ["none", "leader", "stop", "join"])
 def test_a_run_has_the_lost_state_that_it_starts_from_computed_again(standing, arm, fault):
     cluster = started(standing, 2)
     train = trainer(cluster, search(cluster, "a", 2)[0])
@@ -44,6 +44,9 @@ def test_a_run_has_the_lost_state_that_it_starts_from_computed_again(standing, a
             cluster.client.stop("b")
             assert training.result()[0] == 2
             training = pool.submit(train, "b", 4)
+        elif fault == "join":
+            cluster.start(3)
+            search(cluster, "later")
         if fault != "leader":  # A new leader starts the search on new ranks.
             descendant(held.firings[0].pid).resume()
         assert training.result() == twin

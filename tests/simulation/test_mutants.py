@@ -33,7 +33,9 @@ _VACANCIES_ARE_IGNORED = {
     "storage/run.py": {"RunName(log).fill(": "vacancy = RunName(log).reserve(); RunName(log).fill("}
 }
 _EVERY_JOB_COUNTS_A_CRASH = {
-    "cluster/coordinator/job_runner.py": {"job.key, worked_at)": "job.key)"}
+    "cluster/coordinator/job_runner.py": {
+        "clock.now(), job.key, worked_at):": "clock.now(), job.key):"
+    }
 }
 _LOANS_ARE_NOT_EXTENDED = {
     "cluster/coordinator/allocation.py": {"while _extend_loans(queue):": "while False:"}

@@ -79,6 +79,8 @@ class ClaimState(Enum):
     """Its ranks only wait for a client's next request, so their room counts as free."""
     WITHDRAWN = auto()
     """It holds nothing and asks for nothing: it was refused or displaced, or has ended."""
+    DEFERRED = auto()
+    """The same, but it waits for another run. So new machines must not let it hold that one up."""
 
 
 _ASKING = ClaimState.WAITING, ClaimState.BLOCKED
@@ -165,7 +167,8 @@ class Claim:
         return max(slots - self.spare_slots, min(slots, self.most_held))
 
     def ask(self, demand: Demand) -> None:
-        self._enter(ClaimState.WAITING, ClaimState.SIZING, ClaimState.HOLDING, ClaimState.WITHDRAWN)
+        resting = ClaimState.WITHDRAWN, ClaimState.DEFERRED
+        self._enter(ClaimState.WAITING, ClaimState.SIZING, ClaimState.HOLDING, *resting)
         self.demand = demand
 
     def set_blocked(self, is_blocked: bool) -> None:
@@ -196,12 +199,15 @@ class Claim:
 
         One that has its ranks keeps them.
         """
-        if self.demand or not self.granted:
+        if self.demand or not (self.granted or self.state is ClaimState.DEFERRED):
             self._enter(ClaimState.SIZING, ClaimState.SIZING, *_ASKING, ClaimState.WITHDRAWN)
 
     def stop_asking(self) -> None:
         if self.demand:
             self._enter(ClaimState.HOLDING if self.granted else ClaimState.WITHDRAWN, *_ASKING)
+
+    def defer(self) -> None:
+        self._enter(ClaimState.DEFERRED, ClaimState.WITHDRAWN)
 
     def rest(self) -> None:
         self._enter(ClaimState.IDLE, ClaimState.HOLDING)

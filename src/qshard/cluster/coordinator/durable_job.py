@@ -254,7 +254,8 @@ class DurableJob(RunJob):
         If some are lost, raise `LostTargetError`, so that the runner gives the job's room up. The
         next call waits until their run has computed them again.
         """
-        if lost := self._lost_target:
+        lost, self._lost_target = self._lost_target, None
+        if lost:
             if self._repairs_by_step[self.step] >= MOST_REPAIRS:
                 raise DamagedError(f"{lost}, though they were computed again")
             self.has_waited = True
@@ -262,7 +263,6 @@ class DurableJob(RunJob):
             await self.enter("queued")
             is_repaired = await self.context.recompute(lost.vector, self.options)
             self._repairs_by_step[self.step] += is_repaired
-            self._lost_target = None
         targets, was_unread = self.procedure.targets, self.causes[-1:] == ["stored"]
         try:
             found = [await with_readable_files(self.context, each, was_unread) for each in targets]

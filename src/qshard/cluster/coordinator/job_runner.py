@@ -156,7 +156,7 @@ class JobRunner:
                 is_moving = True
             except LostTargetError:  # Its repair may need this job's room.
                 self.halt()
-                self.reservation.leave_queue()
+                self.reservation.defer()
             except AuditError as error:
                 if error.culprit:
                     job.announce("set_aside", self._health.miscomputed(error.culprit, clock.now()))

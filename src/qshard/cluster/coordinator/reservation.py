@@ -191,6 +191,11 @@ class Reservation:
         self.give_up()
         self._is_queued = False
 
+    def defer(self) -> None:
+        """Withdraw the claim until the job next asks for room, and let all others pass."""
+        self.leave_queue()
+        self.claim.defer()
+
     def close(self) -> None:
         self.give_up()
         self._allocator.claims.pop(self.claim, None)
