@@ -36,7 +36,7 @@ The readers were a training from a start, a loss with fidelities, an evolution a
 
 | Found | Repeated after the fix |
 | --- | --- |
-| **A standing cluster hung with all slots idle.** Three of six clusters that ran four readers while nodes were killed or paused did so. One node that joins or dies is enough, if a run's repair has no slots just then. By the code, a change of machines has the waiting run's claim sized again. Nothing does that, and no later run is admitted meanwhile | Not fixed when the attempt ended |
+| **A standing cluster hung with all slots idle.** Three of six clusters that ran four readers while nodes were killed or paused did so. One node that joins or dies is enough, if a run's repair has no slots just then. By the code, a change of machines has the waiting run's claim sized again. Nothing does that, and no later run is admitted meanwhile | The join, and those three clusters with the same seeds, ended. Their 44 runs had the bits of their twins, through 13 faults |
 | Commands on private clusters that need one lost state at once each begin its repair. All but one fail with "another coordinator has written" | Not fixed when the attempt ended |
 
 Without a change of machines, standing clusters repaired chains of runs for four readers at once. A run also came through `cluster down` and `up`, and a private one through Ctrl-C and SIGKILL during the repair.
