@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
-from tests.support.clusters import QUICK, fingerprint, said, steps_in
+from tests.support.clusters import ENDLESS, QUICK, fingerprint, said, steps_in
 from tests.support.etcd import eventually
 from tests.support.losses import CIRCUIT, HUBBARD, OTHER, START, descend
 
@@ -62,6 +62,30 @@ def test_a_client_s_run_survives_its_ranks_its_leader_and_itself(two_machines, a
     assert fingerprint(cluster.client, "hit") == fingerprint(cluster.client, "twin")
     assert not cluster.client.verify("hit").problems
     assert cluster.client.look_up("hit")[1].audit.step == STEPS
+
+
+def test_a_program_that_only_replays_ends_its_run_with_the_last_audit(two_machines):
+    cluster, where = two_machines
+    with qshard.open_run(CIRCUIT, HUBBARD, run="r", **where) as own:
+        first = descend(own, 3)
+        cluster.client.stop("r")
+    assert cluster.client.status("r").state == "stopped"
+    with qshard.open_run(CIRCUIT, HUBBARD, run="r", **where) as objective:
+        assert descend(objective, 3) == first
+    assert cluster.client.status("r").state == "done"
+    assert cluster.client.look_up("r")[1].audit.step == 3
+
+
+def test_a_program_hears_that_the_last_audit_has_failed(two_machines, arm):
+    cluster, where = two_machines
+    arm("defect.derivative", "damage", times=ENDLESS, node="n1")
+    for _ in range(2):  # The second only replays.
+        with (
+            pytest.raises(qshard.QshardError, match="Steps 1 to 3 are in doubt"),
+            qshard.open_run(CIRCUIT, HUBBARD, run="r", **where) as objective,
+        ):
+            descend(objective, 3)
+    assert cluster.client.status("r").state == "failed"
 
 
 def test_natural_gradient_on_a_loss_survives_its_ranks_and_its_leader(two_machines, arm):

@@ -48,10 +48,10 @@ class Proposer:
         return self._ask(replace(call, step=step, point=point, wants_gradient=wants_gradient)).rows
 
     def close(self, waits: bool) -> None:
-        """Take no more points. If it `waits`, the run's job ends first, and frees its ranks."""
+        """Take no more points. If it `waits`, the run ends first, and frees its ranks."""
         call, self._call = self._call, None
         if call and waits:
-            self._ask(call)
+            self._ask(replace(call, is_last=True))
 
     def _read_drift(self) -> None:
         plan = self._backend.read(calls.FetchObject(self.run, "plan"), calls.Blob).data

@@ -27,7 +27,7 @@ async def answer_proposal(runs: LeaderRuns, call: calls.Propose, tell: Tell) -> 
                 ref, job = calls.RunRef(ref.name, run.identity), runs.job_of(ref.name, run.identity)
                 if 0 < call.step <= run.step:
                     return calls.Answers(ref, await asyncio.to_thread(run.answers, call.step))
-                if not (job or call.step):
+                if not (job or call.step or await _is_to_be_ended(call, run)):
                     return calls.Answers(ref, ())
                 if call.step > run.step + 1:
                     raise QshardError(
@@ -40,14 +40,26 @@ async def answer_proposal(runs: LeaderRuns, call: calls.Propose, tell: Tell) -> 
         await _attend(runs, job, call, tell)
         if call.step and call.step == job.step:
             return calls.Answers(ref, job.entry.answers.recent[-1:])
-        if call.step > job.step and job.error:
+        if (call.step > job.step or call.is_last) and job.error:
             raise job.error
+        if call.is_last:
+            return calls.Answers(ref, ())
+
+
+async def _is_to_be_ended(call: calls.Propose, run: Run) -> bool:
+    """Tell whether a program ends whose run was cut short after the last answer."""
+    is_open = call.is_last and run.step > 0 and run.activity.state != "done"
+    return is_open and not await _was_stopped(call, run)
+
+
+async def _was_stopped(call: calls.Propose, run: Run) -> bool:
+    """Tell whether somebody has stopped the run since this client last queued it."""
+    receipts = await asyncio.to_thread(run.receipts)
+    return has_receipt(receipts[:-1], call.request) and run.activity.state == "stopped"
 
 
 async def _queued(runs: LeaderRuns, call: calls.Propose, run: Run) -> DurableJob:
-    """Queue the run, unless somebody has stopped it since this client last did."""
-    receipts = await asyncio.to_thread(run.receipts)
-    if has_receipt(receipts[:-1], call.request) and run.activity.state == "stopped":
+    if await _was_stopped(call, run):
         raise QshardError(f"{call.run.name} was stopped. Run the program again to go on with it")
     goal = goal_for(run.entry, call.goal, runs.context.is_private)
     job = DurableJob(call.run.name, goal, run, runs.context)

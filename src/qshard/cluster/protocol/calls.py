@@ -206,6 +206,8 @@ class Propose(_ClientMessage, frozen=True):
     wants_gradient: bool = True
     request: str = field(default_factory=new_token)
     """The same for all of one program's calls."""
+    is_last: bool = False
+    """With step 0, the program ends. So the run must end too, with any audit that it owes."""
 
 
 class Answers(_ClientMessage, frozen=True):
