@@ -30,6 +30,7 @@ from qshard.placement.moves import RoundStage, stages_of
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
+from qshard.sweeps.lending.empty_blocks import fill_with_zeros, has_nonzero
 from qshard.sweeps.lending.pieces import RoundTables, round_tables
 from qshard.sweeps.rotated.borrowed import ShardedMatrix
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
@@ -75,11 +76,11 @@ class _BoundStop:
         """Apply the terms to one block of the copy in `work.psi`, and then project that."""
         matrix, row_keys = self._matrix(start, block)
         own = slice(start, start + len(row_keys) * len(self._columns[block.column_group]))
-        if work.psi[start] or work.psi[own].any():
+        if work.psi[start] or has_nonzero(work.team, work.psi[own]):
             self._kernels[block.column_group].run(work, [matrix], overwrites=True)
             self._project(work, start, block)
         elif work.lam is not None:
-            work.lam[own] = 0.0
+            fill_with_zeros(work.team, work.lam[own])
 
     def compute_spread(self, work: Workspace, dealt: DealtRound) -> None:
         """Do the same for this rank's rows of a spread block. All ranks must call it."""
