@@ -180,4 +180,4 @@ def _visits(
 
 def _sliced(grid: Grid, whole: KeptRows, part: Slice) -> KeptRows:
     is_row, runs = slice_of(grid, part)
-    return whole._replace(rows=whole.rows[is_row], runs=runs)
+    return whole._replace(rows=whole.rows.compress(is_row, axis=0), runs=runs)

@@ -100,7 +100,7 @@ class KeptValues:
         if not (len(rows) and len(runs)):
             return
         kept = values[:0] if mode == REDUCE else self.arrays[key]
-        width = min(np.diff(runs).sum(), rows[0, END_COLUMN] - rows[0, FIRST_COLUMN])
+        width = min((runs[:, 1] - runs[:, 0]).sum(), rows[0, END_COLUMN] - rows[0, FIRST_COLUMN])
         height, farthest = -(-TICKET_DOUBLES // int(width)), np.zeros(team.size, np.int64)
         sizes = self.modulus, self.largest
         arguments = values, kept, rows, height, runs, columns, mode, *sizes, self.hashes, farthest

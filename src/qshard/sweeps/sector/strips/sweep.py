@@ -86,7 +86,7 @@ class StripSweep:
                 self._sizes,
                 rows,
                 call.rotations,
-                call.actions[np.unique(rotations[:, t.ACTION])],
+                call.actions[np.bincount(rotations[:, t.ACTION]).nonzero()],
                 np.concatenate(call.lists),
                 np.empty(call.window_words, np.int64),
                 _shards(self._ownership, work.rank),
