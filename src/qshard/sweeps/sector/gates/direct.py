@@ -13,7 +13,7 @@ sends only their low bits.
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache, lru_cache
-from itertools import accumulate, product
+from itertools import accumulate, pairwise, product
 from operator import xor
 from typing import NamedTuple
 
@@ -36,7 +36,7 @@ from qshard.kernels.sector.direct.halves import (
     rotate_half,
 )
 from qshard.kernels.sector.direct.partners import turn_partners
-from qshard.kernels.state.residues import KEEP, REDUCE, RESTORE
+from qshard.kernels.state.residues import INDEX, KEEP, REDUCE, RESTORE, ROW_INDEX, START
 from qshard.numerics.checksums import Checksum, checked_cache
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
@@ -72,22 +72,23 @@ class _Half(NamedTuple):
     """Its matrix's offset, its plane and its member of the pairs, the same for all its slices."""
     indices: tuple[Ints, Ints]
     """Of its rows and of its columns, which together are physical indices."""
-
-    @property
-    def doubles(self) -> int:
-        if not len(self.rows):
-            return 0
-        first, last = self.rows[0].tolist(), self.rows[-1].tolist()
-        return int(last[PACKED] + last[END_COLUMN] - last[FIRST_COLUMN] - first[PACKED])
+    doubles: int
+    first_row: int = 0
+    """Where a round's rows start among those of its slice."""
 
     @property
     def threads(self) -> int:
         return 1 + self.doubles // TICKET_DOUBLES
 
-    def in_round(self, number: int, rounds: int) -> "_Half":
-        own = slice(*(len(self.rows) * each // rounds for each in (number, number + 1)))
-        indices = self.indices[0][own], self.indices[1]
-        return self._replace(rows=self.rows[own], row_signs=self.row_signs[own], indices=indices)
+    def in_rounds(self, count: int) -> Iterator[tuple[int, "_Half"]]:
+        """Yield the number and the part of each round that has some of the rows."""
+        bounds = [len(self.rows) * number // count for number in range(count + 1)]
+        packed = np.append(self.rows[:, PACKED], self.doubles)[bounds].tolist()
+        for number, (first, stop) in enumerate(pairwise(bounds)):
+            if doubles := packed[number + 1] - packed[number]:
+                rows, signs = self.rows[first:stop], self.row_signs[first:stop]
+                indices = self.indices[0][first:stop], self.indices[1]
+                yield number, _Half(*self[:3], rows, signs, *self[5:8], indices, doubles, first)
 
 
 class _WholeHalf(NamedTuple):
@@ -97,6 +98,19 @@ class _WholeHalf(NamedTuple):
     """Of its rows in the vector, ascending."""
     columns: NDArray[np.uint32]
     places: Places
+
+    def tables_of(self, half: _Half) -> KeptRows:
+        """Build the tables for all rounds of a slice of it."""
+        width, columns = len(half.columns), np.empty((INDEX + 1, len(half.columns)), np.int64)
+        if width < len(self.columns):  # Only columns without labels are ever sliced.
+            columns[:INDEX] = self.places.columns.take(self.columns.searchsorted(half.columns), 1)
+        else:
+            columns[:INDEX] = self.places.columns
+        columns[INDEX] = half.indices[1]
+        by_row = self.places.rows.take(self.starts.searchsorted(half.rows[:, OFFSET]), 0)
+        bounds = half.rows[:, FIRST_COLUMN : END_COLUMN + 1]
+        rows = np.column_stack([half.rows[:, PACKED], bounds, by_row, half.indices[0]])
+        return KeptRows(rows, np.array([[0, width]]), columns, half.key, self.places.doubles)
 
 
 class DirectSweep:
@@ -119,10 +133,9 @@ class DirectSweep:
         halves, (factors,) = list(self._halves(work.rank, part)), self._factors.at(work.angles)
         of_factors = Checksum("sines and cosines", [factors])
         count = -(-(self._far_rounds if work.overlaps else self._rounds) >> part.bits)
-        rounds = [
-            [own for half in halves if (own := half.in_round(number, count)).doubles]
-            for number in range(count)
-        ]
+        rounds: list[list[_Half]] = [[] for _ in range(count)]
+        for number, own in (each for half in halves for each in half.in_rounds(count)):
+            rounds[number].append(own)
         vectors = work.psi, work.psi if work.lam is None else work.lam
         sent, journal = vectors[: self._vectors], work.journal
         visit = self._visitor(work, halves)
@@ -183,24 +196,19 @@ class DirectSweep:
         self, work: Workspace, halves: list[_Half]
     ) -> Callable[[_Half, Floats, int], None]:
         """Return what reduces a round of a packed half, or keeps or restores its partners."""
-        journal, columns = work.journal, dict[Hashable, Ints]()
+        journal, tables = work.journal, dict[Hashable, KeptRows]()
         whole = self._places(work.rank, journal.reached) if journal else {}
         for half in (half for half in halves if half.key in whole):
-            _, stored, places = whole[half.key]
-            is_sliced = len(half.columns) < len(stored)  # Only columns without labels ever are.
-            own = places.columns[:, stored.searchsorted(half.columns) if is_sliced else slice(None)]
-            columns[half.key] = np.ascontiguousarray(np.vstack([own, half.indices[1]]))
+            tables[half.key] = whole[half.key].tables_of(half)
 
         def visit(half: _Half, packed: Floats, mode: int) -> None:
             assert journal
-            starts, _, places = whole[half.key]
-            first, bounds = half.rows[:, PACKED], half.rows[:, [FIRST_COLUMN, END_COLUMN]]
-            by_row = places.rows[starts.searchsorted(half.rows[:, OFFSET])]
-            indices = half.indices[0] ^ (0 if mode == REDUCE else self._x)
-            rows = np.column_stack([first - first[0], bounds, by_row, indices])
-            runs = np.array([[0, len(half.columns)]])
-            tables = KeptRows(rows, runs, columns[half.key], half.key, places.doubles)
-            journal.values.visit(work.team, packed, tables, mode)
+            own = tables[half.key]
+            rows = own.rows[half.first_row :][: len(half.rows)].copy()
+            rows[:, START] -= rows[0, START]
+            if mode != REDUCE:
+                rows[:, ROW_INDEX] ^= self._x
+            journal.values.visit(work.team, packed, own._replace(rows=rows), mode)
 
         return visit
 
@@ -276,6 +284,7 @@ class DirectSweep:
                         outer | strings(stored.row_bits, matrix.row_ones)[rows] << column_bits,
                         chosen,
                     ),
+                    int(widths.sum()),
                 )
 
 
