@@ -47,9 +47,50 @@ The size at which four become better was not measured.
 
 Our first try asked for 512 values at once, and was a quarter slower than none. With 128 or 64 it gains. Reducing stays at 1.2 ns, probably for the multiplications of its hash, which is a check and must stay.
 
+## A second pass, over all six families
+
+The same stand-in ran rank 13 of each full-size site, with its spare memory and as if with all its threads. The figures are processor seconds of the one thread in the second step, now with the checks of its tables.
+Its three cores were shared with many other programs.
+
+| One run each, before 5 to 7 | Seconds | Largest item |
+| --- | --- | --- |
+| `uccsd-mp2-40` | 4.5 | Direct passes, about two thirds |
+| `uccsd-40` | 0.9 | H's tables for the step's integrals, 0.6 |
+| `lucj-40` | 0.4 | Schedules of spin swaps that do not fit their cache, 0.3 |
+| `scramble-38` | 0.6 | A slice's rows of kept states, 0.2 |
+| `ladder-38` | 0.3 | The same, and hashing the tables |
+| `su2-linear-38` | 5.9 | Searching lent blocks for a value that is not zero, 5.8 |
+
+**5. All threads search a lent block, and stop at the first value.** The last row came from the stand-in's vectors, which are zeros. A dense state never pays it, since the first value of each block answers.
+But a run that starts at a basis state does, and so may one whose smallest amplitudes round to zero. We did not count how often. NumPy's `any` also read on after it had found a value.
+These are milliseconds of the calling thread for 2^25 doubles, with three threads, in turn:
+
+| | Before | After |
+| --- | --- | --- |
+| All zeros | 29, 29, 29 | 12, 8, 8. All threads together took 37, 30, 34 |
+| Every other value is zero | 29, 29, 29 | 0.2, 0.2, 0.2 |
+
+**6. Cheaper calls for each slice:** `compress` for a mask on a table's rows, `bincount` for `np.unique`, and a subtraction for `np.diff`.
+**7. A journal's tables are built once for a slice** of a direct pass, and not in each round. They end with the slice, so nothing new is cached.
+
+| In turn | `uccsd-mp2-40` | `scramble-38` |
+| --- | --- | --- |
+| Before | 4.70, 4.51, 4.45 | 0.71, 0.75, 0.82 |
+| 6 | 4.61, 4.18, 4.43 | 0.55, 0.59, 0.54 |
+| 6 and 7 | 4.03, 3.78, 4.69 | It has no direct passes |
+
+In the last run of 6 and 7, H psi and the checks also took 7 and 13% longer, though 7 touches neither. No whole step was timed. These two changes can save about 1% of one at most.
+
+**What failed.** We tried two ways to make even storage's tables cheaper, and dropped both. These are single runs of `uccsd-40`, which took 0.87 to 0.89 s.
+
+- A slice's rows no longer held their stop, so that its tables were not hashed again with each slice: 0.85 s.
+- A trip's program looked up each table's address only once: 0.88 s. The profiler had exaggerated its 150,000 small calls.
+
+We had also blamed `np.unique` and `schedule_remap`. Neither was among the largest items of any family.
+
 ## Whole steps
 
-Four namespaces at 300 Mbit/s. The versions took turns three times, and each run timed its second step. Energies were equal to the last digit.
+These have changes 1 to 4. Four namespaces at 300 Mbit/s. The versions took turns three times, and each run timed its second step. Energies were equal to the last digit.
 
 | Median step (worst), and processor seconds | Link, s | Before | 1 and 2 | All four |
 | --- | --- | --- | --- | --- |
@@ -75,5 +116,7 @@ Where processor time was well below the link's, steps were near the link even be
 | **Links that have changed.** A measurement lasts an hour | So `limited_links` is right only for the first of several `--mbit` |
 | **Direct passes** still begin ten thousand rounds from Python | `uccsd-mp2-26` takes 1.36 times its link's time, where 1.15 is wanted. At 40 qubits they have about 60% of the serial seconds. One compiled loop over a pass's rounds would remove those |
 | **Even storage** builds H's tables anew in each step, though only their weights change | 0.6 s at 40 qubits, and 0.2 s before H psi begins. Four ranks also spend 0.3 s on a fit beside their forward sweep |
+| **Starting threads,** which the stand-in leaves out | An empty call on 64 threads took 0.43 ms, on three cores. `uccsd-mp2-40` makes 58,000 calls a step, nearly all in direct passes, and starts 2.9 million threads. That would be about 19 s, a **forecast**, of which the kernels and the link should hide much. `uccsd-40` starts 96,000. The cure is [threads that wait in native code](threads.md#machines-of-192-cores) |
+| **Schedules of spin swaps** outgrow their cache of 24 MiB | `lucj-40` builds 34 of them anew in each step, twice each: 0.3 s. A larger cache must count in the planned memory |
 | **Sending takes the cores** | The links' threads had 46% of the samples of `scramble-22` before these changes, with the packer, the cipher and the system. Keeping and restoring had 4%, and rounding 2% |
 | **The forecast** counts no serial work | Unchanged, as is the grid's cost on one machine |
