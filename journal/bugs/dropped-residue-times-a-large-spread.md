@@ -37,6 +37,17 @@ Reading for these showed that a search chose its storage with the old budgets, a
 
 **Cost.** Of the corpus's first 220 transpiled circuits, 218 have a sector. With sums of sizes from 23 to 300, 6 or 7 of them lose it. All are from Qiskit's levels 2 and 3, whose synthesis errs by up to 5e-12.
 
-**What remains unproven.** For errors below 1e-13 each, the random state's spread stands in for the true one. To pass 1e-10, dozens of them must push one way, in a state whose spread is over three times as large. For errors up to 2e-14 it takes a diagonal term of size w whose value is uncertain, and 2,500 / w gates or more that all err one way.
+**Small errors that push one way.** Below 1e-13 each, a random state's spread stood in for the true one. A third attempt passed 1e-10 with that: `ry(1)` and 50 turns by 1.9e-14 under 200 Z were off by 1.6e-10, and 5,000 turns by 9e-16 under 50 Z by 1.9e-10.
+That removal had gained nothing. Now a circuit that has lost more than the proven bound is lowered again within it. The first result stays only if the second has fewer conserved counts or parities, or is no longer real.
+For a loss, a spectrum, an evolution or a stored start, that bound is a hundredth. A bound of 0 would lower nearly every such circuit twice.
+Holding every circuit to the bound would cost sectors, as the first table says. A tighter bound on the spread cannot help, since 200 Z does have a spread of 168 here.
+
+**What remains unproven.** The estimate still holds in two places:
+
+- A circuit owes a conserved count, a parity or real amplitudes to removing more than the proven bound. Every circuit that is rebuilt from its blocks counts as such. A step, or a circuit on a stored start, is judged by its own gates, whatever the state conserves.
+- Errors that grow with a parameter, the plan's `drift`, are checked against the estimate at each request.
+
+To pass 1e-10 there, dozens of errors below 1e-13 must push one way, in a state whose spread is over three times a random one's. For errors up to 2e-14 it takes a diagonal term of size w whose value is uncertain, and 2,500 / w gates or more that all err one way.
+A loss's weights beyond 100 also multiply what is removed.
 
 **Test.** `tests/api/test_removed_errors.py`

@@ -127,6 +127,32 @@ def test_a_parameter_s_uses_add_up(cluster):
     assert found.gradient == pytest.approx([40 * 7e-12], abs=PROMISED)
 
 
+def pushed(angle, count):
+    """Qubit 4 is turned about Y by 1, and back by tiny angles that Clifford gates keep apart."""
+    builder = qshard.CircuitBuilder(8).x(0).x(1).ry(1.0, 4)
+    for _ in range(count):
+        builder.cz(4, 5).rx(np.pi / 2, 4).rz(-angle, 4).rx(-np.pi / 2, 4)
+    return builder.build()
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize(("angle", "count", "size"), [(1.9e-14, 50, 200), (9e-16, 500, 500)])
+def test_last_digits_that_push_one_way_show_in_a_diagonal_term(angle, count, size, ranks, cluster):
+    given = pushed(angle, count), qshard.PauliSum.from_terms([(size, "Z4")])
+    found = qshard.evaluate(*given, ranks=ranks, cluster=cluster)
+    assert found.energy == pytest.approx(size * np.cos(1 - angle * count), abs=PROMISED, rel=0)
+
+
+def test_they_show_in_a_loss_and_on_a_stored_start(cluster, tmp_path):
+    circuit, unit = pushed(1.9e-14, 50), qshard.PauliSum.from_terms([(2.0, "Z4")])
+    wanted = pytest.approx(200 * np.cos(1 - 1.9e-14 * 50), abs=PROMISED, rel=0)
+    in_a_loss = qshard.evaluate(circuit, qshard.Loss(unit, energy=100.0), cluster=cluster)
+    zeros = qshard.CircuitBuilder(8).build()
+    start = qshard.evolve(zeros, unit, [0.0], run=tmp_path / "start", cluster=cluster).state
+    on_a_start = qshard.evaluate(circuit, 100.0 * unit, start=start, cluster=cluster)
+    assert (in_a_loss.energy, on_a_start.energy) == (wanted, wanted)
+
+
 def test_quarter_turns_to_14_digits_keep_their_sector_under_a_large_operator():
     quarter, builder = round(np.pi / 2, 13), qshard.CircuitBuilder(8).x(0).x(1).x(2).x(3)
     for first in [*range(7)] * 4:

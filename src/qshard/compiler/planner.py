@@ -20,7 +20,7 @@ from qshard.compiler.closing import lower_problem
 from qshard.compiler.halving import CannotHalveError, Halving
 from qshard.compiler.halving_costs import even_may_pay, half_may_pay, half_pays
 from qshard.compiler.lowering.angles import Rules
-from qshard.compiler.lowering.lower import lower_whole
+from qshard.compiler.lowering.lower import lower_as_written
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.operators.lent_stops import Lender, lender_for
 from qshard.compiler.placed_plan import PlacedPlan, best_of
@@ -94,7 +94,7 @@ class Planner:
         self._rules = rules or Rules(strict=strict).for_problem(problem)
         if hasty:
             self.problem, self._flipped = problem, 0
-            self.circuit = lower_whole(problem.circuit, self._rules, searches=False)
+            self.circuit = lower_as_written(problem.circuit, self._rules)
         else:
             self.problem, self.circuit, self._flipped = lower_problem(problem, self._rules)
         self._own, self._pool = self.circuit, list[Rotation]()

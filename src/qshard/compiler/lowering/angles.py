@@ -71,6 +71,8 @@ class Rules(NamedTuple):
     """By which what is removed may move the state."""
     repeats: float = 1.0
     """By how much a parameter's factors in all gates together exceed what `share` allows for."""
+    proven: float = MOST_ROUNDING
+    """The change of the state that no mean shows, whatever the state is."""
 
     @property
     def budgets(self) -> Graded:
@@ -90,17 +92,24 @@ class Rules(NamedTuple):
             spreads = _length(sizes[each.x != 0]), _length(sizes), math.fsum(sizes.tolist())
             unseen = (_MOST_IN_A_MEAN / (2 * spread) if spread else math.inf for spread in spreads)
             most = Graded(*map(min, most, unseen))
-        rules = self._replace(most=most)
+        rules = self._replace(most=most, proven=min(self.proven, most.coarse))
         is_open = problem.loss or problem.evolution or problem.origin
         return rules.for_any_weights() if is_open else rules
 
     def for_any_weights(self) -> "Rules":
         """For a loss, a spectrum or a stored result. No plan knows what multiplies their errors."""
-        return self._replace(most=Graded(self.most.total, self.most.wide / _LARGE_WEIGHT, 0.0))
+        most = Graded(self.most.total, self.most.wide / _LARGE_WEIGHT, 0.0)
+        return self._replace(most=most, proven=self.proven / _LARGE_WEIGHT)
 
     def magnified(self, gain: float) -> "Rules":
         """For a circuit whose errors count so many times."""
-        return self._replace(most=Graded(*(each / gain for each in self.most)))
+        most = Graded(*(each / gain for each in self.most))
+        return self._replace(most=most, proven=self.proven / gain)
+
+    def without_estimates(self) -> "Rules":
+        """Hold errors of every size to the proven bound."""
+        total = min(self.most.total, self.proven / self.repeats)
+        return self._replace(most=self.most._replace(total=total))
 
     def after(self, removed: Graded) -> "Rules | None":
         """For the rest of a circuit. None if too much has been removed."""

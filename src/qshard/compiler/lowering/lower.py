@@ -9,10 +9,12 @@ becomes one rotation by t about X0 X1, since the six Clifford gates then meet an
 are then merged and constant gates fused. docs/internals/lowering.md lists the steps in order.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from copy import deepcopy
+from functools import partial
 from itertools import chain
+from operator import ge
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -38,12 +40,47 @@ from qshard.compiler.lowering.starts.product_state import NotSparseError
 from qshard.compiler.lowering.starts.rebuilt import rebuilt_start
 from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
+from qshard.compiler.parities import circuit_parities
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 
 
 def lower(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
     """Lower as `lower_whole` does, or with an opening for the same state that conserves more."""
+    return _sparingly(_with_best_opening, circuit, rules)
+
+
+def lower_as_written(circuit: Circuit, rules: Rules) -> LoweredCircuit:
+    """Lower a circuit without a search for its structure."""
+    return _sparingly(partial(lower_whole, searches=False), circuit, rules)
+
+
+def lower_for_any_state(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
+    """Lower a circuit to operations with its whole matrix, and not only with its first column."""
+    return _sparingly(_with_whole_matrix, circuit, rules)
+
+
+def _sparingly(
+    lowering: Callable[[Circuit, Rules], LoweredCircuit], circuit: Circuit, rules: Rules
+) -> LoweredCircuit:
+    """Remove more than the proven bound allows only if the state would otherwise be larger."""
+    lowered = lowering(circuit, rules)
+    if lowered.hidden or not lowered.rounding:  # A rebuilt circuit owes its sector to removal.
+        return lowered
+    proven = _rules_for(circuit, rules).without_estimates()
+    if lowered.rounding <= proven.budgets.total:
+        return lowered
+    closer = lowering(circuit, rules._replace(most=proven.most))
+    return closer if all(map(ge, _savings(closer), _savings(lowered))) else lowered
+
+
+def _savings(circuit: LoweredCircuit) -> tuple[int, ...]:
+    """Count what makes the state smaller: conserved counts, real amplitudes and parities."""
+    parities = len(circuit_parities(circuit))
+    return circuit.counted_qubits, len(circuit.conserved), circuit.real, parities
+
+
+def _with_best_opening(circuit: Circuit, rules: Rules) -> LoweredCircuit:
     best = whole = lower_whole(circuit, rules)
     others = _with_other_openings(circuit, rules)
     while best.counted_qubits < circuit.qubits and (other := next(others, None)):
@@ -77,8 +114,7 @@ def lower_whole(
     return _finished(circuit.qubits, _best_candidate(circuit, rules, searches))
 
 
-def lower_for_any_state(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
-    """Lower a circuit to operations with its whole matrix, and not only with its first column."""
+def _with_whole_matrix(circuit: Circuit, rules: Rules) -> LoweredCircuit:
     gates = [
         replace(gate, name="unitary", matrix=SWAP_MATRIX) if gate.name == "swap" else gate
         for gate in primitive_gates(circuit)
