@@ -312,6 +312,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A residue that the compiler dropped could move an energy by more than 1e-10](dropped-residue-times-a-large-spread.md)
 - [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
 - [A backup from just after a cluster's first run passed for an empty ledger](early-backup-of-etcd-passed-for-empty.md)
+- [A circuit whose gates cancel could not act on a stored start](empty-circuit-on-a-stored-start.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
 - [An etcd member that aborted on its damaged database was restarted for ever](etcd-damaged-member-restarts-for-ever.md)
 - [`cluster down` on a restarting coordinator's own machine left the workers running](etcd-down-on-coordinators-machine-leaves-workers.md)

@@ -49,6 +49,19 @@ def test_a_stored_start_trains_as_its_gates_do(optimizer, stored, cluster, tmp_p
     assert not found.failures and abs(found.params - START).max() > 1e-3
 
 
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_gates_that_cancel_leave_the_start_as_it_is(ranks, stored, cluster, tmp_path):
+    builder = qshard.CircuitBuilder(8)
+    angle = builder.parameter()
+    circuit = builder.rx(angle, 4).rx(-angle, 4).build()
+    given = {"start": stored, "storage": "full", "ranks": ranks, "cluster": cluster}
+    found = qshard.train(circuit, HUBBARD, [0.3], steps=2, run=tmp_path / "r", **given)
+    wanted = qshard.evaluate(CIRCUIT, HUBBARD, OTHER, cluster=cluster).energy
+    assert found.energy == pytest.approx(wanted, abs=1e-12) and not found.failures
+    state = np.exp(-0.3j) * vector(cluster, CIRCUIT, OTHER)
+    assert_allclose(vector(cluster, run=tmp_path / "r"), state, atol=1e-12)
+
+
 def test_readers_give_the_whole_state(trained, cluster, tmp_path):
     run, status = trained
     gates = CIRCUIT.bind(OTHER).compose(GATES), status.params

@@ -66,7 +66,7 @@ def spans_ahead(groups: list[list[int]]) -> list[list[int]]:
     spans: list[list[int]] = [[]]
     for group in reversed(groups[1:]):
         spans.append(Basis(group + spans[-1]).vectors)
-    return spans[::-1]
+    return spans[::-1] if groups else []
 
 
 def _axes_by_first_use(
