@@ -123,6 +123,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A run failed for good when the state that it reads lost its files](run-fails-when-its-target-is-lost.md)
 - [Damage to a placement was taken for another release](damage-taken-for-another-release.md)
 - [A program of `open_run` could skip its last audit, or not hear that it failed](open-run-loses-its-last-audit.md)
+- [A node that compiled took more than the least memory that `plan` gives](compiling-outgrew-the-least-memory.md)
 - [A built cache was marked in another folder than its kernels](built-cache-marked-elsewhere.md)
 - [A broken bond ended in excited atoms, as the exact and converged state](chemist-dissociated-bond-wrong-state.md)
 - [The two spins got different active spaces of a restricted FCIDUMP](chemist-fcidump-active-space-differs-by-spin.md)

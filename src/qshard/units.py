@@ -6,7 +6,7 @@ CHEMICAL_ACCURACY = 1.6e-3
 _SIZES = ("B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB")
 _DURATIONS = ((2 * 86400, 86400, "days"), (2 * 3600, 3600, "h"), (120, 60, "min"), (1, 1, "s"))
 
-COMPILING_BYTES = 512 << 20
+COMPILING_BYTES = 768 << 20
 """Enough for one compiler of kernels, and for the idle node beside it."""
 
 UNLIMITED_STEPS = 1 << 40

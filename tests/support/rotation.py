@@ -19,6 +19,8 @@ NEED_AN_IDLE_MACHINE = (
     # These would outlast the other tests, or take much of the memory.
     *("-endure/", "test_long_soak", "test_endurance.py", "test_flat_leader.py"),
     *("test_compiling.py", "test_1000_ranks", "above_4_gib", "test_no_number_rests"),
+    "simulation/test_mutants.py",
+    "planned_memory[small_training-cold]",
 )
 """Words in the ids of the slow tests that have no turn. They run before a release."""
 
