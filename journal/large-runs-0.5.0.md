@@ -58,7 +58,54 @@ To tell the release's cost from the hosts', we repeat the capped case with the n
 Kept states, the grid and the store have only met states of one machine's size. We repeat the [entangled state of 38 qubits](large-runs-0.4.0.md), whose energy and derivatives ffsim gives exactly, with the whole cluster in a bucket.
 One machine is destroyed in mid-step, and later every machine that has led. The state needs 32 machines of 12 GiB, and kept states need more. With spares and the bucket's server, we allow 150 cores for 30 minutes, or 75 core-hours.
 
+### Answer: yes
+
+The run was at 5d509827, on 32 machines and four spares, each with five vCPUs of an EPYC without AVX-512, and 20 GiB. The probe found 1.17 Gbit/s. The ledger was in MinIO on a machine of its own.
+That machine's disk could not hold a vector, so the cluster had `saves_on_nodes = true`, and **no amplitude went through the bucket.** SGD at a rate of 1/16 gave each derivative from the change of its parameter. The seed was new.
+
+| Step | Faults | Seconds | Error of the energy | Worst of 1,137 derivatives |
+| --- | --- | --- | --- | --- |
+| 1 | One machine destroyed in H psi, 101 s into the step | 319, with one retry | 3.9e-14 | 3.8e-14 |
+| 2 | The only machine that had led, and both its standbys, destroyed within a second, 140 s into the step, in the adjoint. All three had ranks | 718, with one retry | 1.6e-14 | 3.5e-14 |
+| 3 | None | 202 | 8.1e-14 | 3.1e-14 |
+
+The median derivative is 8e-3, and each step's `rounding_bound` was 8.2e-12. Ranks took 15 GiB where they need 10.2, for kept states. The grid and those states packed a step's 929 GB into 671.
+We gave the machines back after step 3, so the last audit did not run. The cluster cost 70 core-hours.
+
+- The first machine was given up after 13 s, and a spare's rank started 0.2 s later.
+- With no coordinator left, a spare found the lease in the bucket unchanged, and led after 11 s. Ranks ran after 20 s. The client followed by itself.
+- **That second loss was 578 s from the next commit, or 2.9 steps.** The three spares were untested. So all ranks rehearsed for 136 s, repeated step 1 in 194 s, and only then began step 2 again. That is [the design](../docs/internals/handover.md#checks), but we had expected one step.
+  Neither the client nor `cluster status` showed any progress during the rehearsal. We knew it only by busy cores and silent links.
+- The estimate of the time left was far too short late in steps 2 and 3. At "83% done, 24 s left", step 3 had 79 s to go. We did not look for the cause.
+
 ## Does a job scale?
 
 The brief's case has 512 machines. We keep the shards' size, go from 32 machines to as many as can be had, and time the step, the launch, and the way from a loss to the next commit.
 The largest cluster also gives a new [table of where the time goes](where-the-time-goes.md). With 512 machines of two cores, 25 minutes cost 430 core-hours.
+
+### Answer: to 496 machines, at 57%
+
+**We asked for 517 machines, and were refused:** no more than 500 could be had. So 496 held ranks, three were spares, and one led, with a ledger folder. The smaller jobs then ran on some of the same machines, side by side.
+All were at 5d509827, with one thread a rank on two vCPUs of an EPYC with AVX-512, and 8 GiB. Each has about 2^25 complex amplitudes a rank, and `--spare-memory-gib 1`, with which all three lend psi. Each column is one run.
+
+| | `su2-linear-30` | `su2-linear-32` | `su2-linear-34` |
+| --- | --- | --- | --- |
+| **Machines with ranks** | **32** | **128** | **496** |
+| The probe, Gbit/s | 1.34 | 0.76 | 1.0 |
+| Three steps, s: only the attempt that was committed | 48.6, 65.8, 42.2 | 63.5, 54.9, 52.8 | 93.9, 85.2, 81.2 |
+| **Efficiency of their median** | 100% | **89%** | **57%** |
+| GB on the median link, and on the busiest | 2.9, 3.1 | 3.1, 3.1 | 3.2, 4.1 |
+| The median rank's processor time, s | 24 to 25 | 26 to 29 | 33 to 37 |
+| Seconds that the slowest rank computed | 41 to 48 | 42 to 52 | 58 to 71 |
+| `plan` at the probe's rates, s | 26 | 44 | 47 |
+| From the command to running ranks, s, and of those the probe | 32, 10 | 49, 15 | 56, 17 |
+| A machine is destroyed in step 3: given up after, s | 14 | 9 | 13 |
+| Then all ranks run again after, s | 0.1 | 0.3 | 0.5 |
+| **From that loss to the next commit, s** | **123** | **63** | **95** |
+
+All 500 nodes joined within 13 s of the leader's start, and none was lost without cause. A second job, `uccsd-38`, had its 496 ranks 16 s after the command. The client had each step within about 0.1 s of its commit.
+These energies have no exact values to be checked against.
+
+- **Coordination scales, and the step does not quite.** 496 is no power of two, so some ranks hold nine of the 4,096 shards and the others eight. The Hamiltonian grows with the qubits. And more machines have a worse slowest one, as [the trace](where-the-time-goes.md#release-050-on-496-machines) shows.
+- **Tested spares make a loss cheap.** The two larger jobs rehearsed once after step 1, for 30 and 41 s, which is not in the steps above. A loss then cost only its detection and the step. The smallest job had no tested spare, so it spent 23 s on a rehearsal and 43 s on repeating step 2.
+- The job of 32 set a machine aside in step 2, whose arithmetic was 3.5 times too slow. The larger ones named none, but their two most disturbed machines became spares at the next launch.

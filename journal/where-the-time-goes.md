@@ -115,3 +115,54 @@ These are the first steps of two [timed cases](speed-over-0.4.1.md#limited-links
 No phase has a tail above 0.1 s, and nothing was retried. Ranks mostly waited for their shared cores, which the tracer counts as computing. Three requests give no slowest 1%.
 
 The tools also read whole traces of small runs with a grid, spare memory, spectra, evolution, CASSCF and `open_run`. That showed [three more faults of the table](bugs/tracer-ended-runs-and-misread-faults.md), which are fixed.
+
+## Release 0.5.0 on 496 machines
+
+These are the workloads of [the first table](#the-table), with a new seed, at 5d509827. They ran on the [largest cluster that we could have](large-runs-0.5.0.md#does-a-job-scale): 496 ranks of one thread, each on its own machine of two EPYC vCPUs. `su2-linear-34` had `--spare-memory-gib 1`, and lent psi.
+
+**A rank has twice the cores and links that it had in the first table, so the steps' ratio is not the release's gain.** The bytes can be compared. The busiest rank's fell from about 4.8 to 4.1 GB and from 5.9 to 2.1.
+It is still not the full size of 512 machines with 16 vCPUs. The first column lacks the trace of one machine, which we destroyed later.
+
+| | `su2-linear-34`, step 2 | step 3, after a loss | `uccsd-38`, step 1 |
+| --- | --- | --- | --- |
+| **The step, s** | **85** | **81** | **96** |
+| **The limit, s:** the busiest link's bytes at the probe's 125 MB/s | **33** | **33** | **17** |
+| Over the limit | 2.6 | 2.5 | 5.8 |
+| The median machine's processor time, s: the rank + tunnel and system | 33 + 33 | 36 + 33 | 25 + 24 |
+| `qshard plan` at the probe's rates, s | 47 | 47 | 31 |
+| Forward ended on 50%, 90%, all, s | 8.1, 8.2, 8.2 | 9.3, 9.4, 9.4 | 29.6, 29.6, 29.7 |
+| H psi | 71.2, 71.3, 71.5 | 67.4, 67.5, 67.9 | 68.3, 68.3, 68.4 |
+| Adjoint and update | 85.1, 85.1, 85.2 | 81.1, 81.1, 81.2 | 95.9, 95.9, 96.0 |
+| The longest tail of a phase, s | 0.2 | 0.5 | 0.1 |
+| From the last rank's end to the client, s | 0.1 | 0.2 | 0.2 |
+| Seconds that a rank computed: 50%, 90%, most | 26, 33, **58** | 29, 38, **71** | 15, 22, **39** |
+| Until 90% had ended: computing | 31% | 38% | 16% |
+| Sending or receiving | 51% | 46% | 29% |
+| On disk | 0% | 0% | 0% |
+| Waiting for a peer's amplitudes | 12% | 9% | 10% |
+| Waiting for all ranks, in a sum | 5% | 7% | 44% |
+| Cores idle | 54% | 52% | 70% |
+| The share of its time that a machine's host withheld: 50%, 90%, most | 11, 26, 51% | 9, 21, 50% | 14, 33, 62% |
+| The most awaited machine's share of all long waits | 14% | 10% | 7% |
+| Its seconds: computing, of those on a core, sending | 57, 38, 23 | 71, 55, 8 | 39, 31, 25 |
+
+By phase, in the order of computing, sending, waiting for amplitudes and waiting in a sum:
+
+| % | `su2-linear-34`, step 2 | `uccsd-38` |
+| --- | --- | --- |
+| Forward | 25, 37, 4, 34 | 8, 29, 15, 49 |
+| H psi | 32, 55, 11, 1 | 24, 22, 7, 47 |
+| Adjoint | 31, 41, 23, 5 | 15, 39, 10, 35 |
+
+The limit counts the bytes at the interfaces, 4.1 and 2.1 GB. A rank's one thread needs as long or longer, 33 and 25 s, so the cores are no looser a limit than the links.
+The first step of `su2-linear-34` took 94 s. Between it and the second, ranks rehearsed for 41 s to test the spares, which a run does once. Four steps give no slowest 1%.
+
+**Why the last were last.** Slower machines, and a little more work. The most awaited ones lost 21 to 51% of their time to their hosts, and needed up to twice the median's processor time as well. Some also held a ninth shard, where most held eight.
+
+### What now stands in the way
+
+1. **The slowest machine is the step.** For `su2-linear-34` its computing and sending add up to 80 of 85 s, and to 79 of 81. The median machine's take 70 and 68, but its "sending" includes trickles from slow peers. With lent psi, waiting in sums fell from a quarter of the step to 5 to 7%, so little is left to gain by coordinating better.
+   Only less work for slow machines would help. Shares are fixed at a launch, and no machine here was slow enough to be set aside.
+2. **A sector's first step waits in sums,** for 44% of its time. Its 36 remaps are small at this size, 1.6 GB a machine in all. We suspect the barriers around the remaps that are timed in an epoch's first step, but did not trace a second step, which would tell.
+3. **Fewer bytes no longer pay by themselves.** `uccsd-38` sends about a third of what it did, and is further from its limit. [On 32 machines](large-runs-0.5.0.md#is-the-gain-over-041-real), too, steps gained far less than bytes.
+4. **The forecast is 32 to 58% of the truth,** since it still knows one speed for all machines.
