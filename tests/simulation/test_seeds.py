@@ -60,9 +60,14 @@ def test_machines_that_are_withdrawn_break_no_promise():
 def test_checkpoints_and_ready_spares_break_no_promise():
     seeds = range(FIRST_CHECKPOINT_SEED, FIRST_CHECKPOINT_SEED + SEEDS_PER_TEST)
     outcomes = {seed: simulate(seed) for seed in seeds}
-    assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
     counts = sum((found.counts for found in outcomes.values()), Counter())
-    assert counts["restored position"] >= 10 and counts["lost position"] and counts["ready spare"]
+    # Few seeds lose a checkpoint, and any new message changes which. So go on until one does.
+    for seed in range(seeds.stop, seeds.stop + 7 * SEEDS_PER_TEST):
+        if not any(found.counts["lost position"] for found in outcomes.values()):
+            outcomes[seed] = simulate(seed)
+    assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
+    assert any(found.counts["lost position"] for found in outcomes.values())
+    assert counts["restored position"] >= 10 and counts["ready spare"]
     assert counts["checked position"] >= 10
 
 
