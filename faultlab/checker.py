@@ -320,7 +320,7 @@ def _check_rank_counts(end: Concluded, clients: list[_Transcript]) -> Iterator[V
             yield Violation(11, f"{subject} ran on {ranks} ranks, and no notice says so")
 
 
-def shows_failure(notices: list[Json], fault: Fired) -> bool:
+def _shows_failure(notices: list[Json], fault: Fired) -> bool:
     """Tell whether a run's notices have a failed attempt, or an adoption, for this fault."""
     kinds = ("failed", "adopted") if fault.hits_leader else ("failed",)
     return any(n["kind"] in kinds and fault.began < n["time"] < fault.time for n in notices)
@@ -328,5 +328,5 @@ def shows_failure(notices: list[Json], fault: Fired) -> bool:
 
 def _check_aborts(end: Concluded, faults: list[Fired]) -> Iterator[Violation]:
     for fault in faults:
-        if fault.aborts == end.run and not shows_failure(end.found.notices, fault):
+        if fault.aborts == end.run and not _shows_failure(end.found.notices, fault):
             yield Violation(10, f"the history of {end.run} shows no failure for {fault.name}")

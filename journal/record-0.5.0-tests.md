@@ -42,12 +42,12 @@ Pinning anew was weaker, since it compared today's code with itself. The release
 | `trials/lending`, which is new | Its twin runs on one machine, and spare memory is stated | Stricter than its first form: the bits must agree across machines too. Its faults at `memory.lent` show that psi is lent |
 | `test_lent_psi`, new | A refusal on small machines became a run with the same bits. The comparison with a tour was dropped, and restored | Stricter than its first form. That psi is lent unasked is now tested only on the planner |
 | `test_zones`, new | Two tests were added | Stricter |
-| `test_scene`, new | It tests the harness | Its tests of cuts, disks and aim only add. One pins the repeated blow, below |
+| `test_scene`, new | It tests the harness | Its tests of cuts, disks and aim only add. One pinned the repeated blow, and went with it |
 | `test_lost_ranks`, 64 ranks to 60 | The survivors' bytes are held to 1.5 times 0.4.1's figure for 64 ranks, not today's | **Weaker as a ratio,** which is now 1.56 and was 1.498. In bytes it is as strict: 20.25 shards where 20.32 were allowed. The busiest survivor sends 19.5, and sent 20.3 |
 | `test_ordering` | The median lowest bit of a remap must be 14, not 3 above that of a plan without an order | **Weaker as a gain,** which is now 2. The plan without an order rose from 11 to 12. The ordered one has 14 in both releases, which is what the old test asked of it |
 | `test_kept_states` on a cluster, new | Without spare memory a step must send 1.15 times as much, not 1.2. The sector's case is marked slow | Was weaker than its first form. **The limit is 1.2 again:** the three cases gave 1.32, 1.38 and 1.40. The sector's case passes, but stays slow, since it needs a state of real size |
 | `test_rank_counts`, new | Twice the ranks may send 1.3 times as much, but `uccsd-34` 1.4, 1.4 and 1.75 | **Weaker than its first form,** which excused only 512 ranks |
-| `Scene.strike` | A blow that met a voluntary move and aborted nothing is repeated, up to four times | **Weaker,** see below |
+| `Scene.strike` | A blow that met a voluntary move and aborted nothing is repeated, up to four times | Was weaker. **Replaced,** see below |
 
 ## What the product lacks
 
@@ -57,4 +57,12 @@ Pinning anew was weaker, since it compared today's code with itself. The release
 ## The repeated blow
 
 0.4.1 demanded a failure in the history for every blow. Since machines change seats for audits, a blow can hit ranks that were just dismissed, so that demand [failed by luck](bugs/trial-killed-a-rank-that-an-audit-had-dismissed.md).
-The repetition hides one thing: a blow that lands on working ranks, is not reported, and happens to have a move beside it. A product that never reports it still fails the fourth blow, and wrong bits are caught either way.
+The repetition hid one thing: a blow that lands on working ranks, is not reported, and happens to have a move beside it. A product that never reports it still failed the fourth blow, and wrong bits were caught either way.
+
+| Option | Against |
+| --- | --- |
+| Pause a rank in mid-step while the blow is aimed | Under load the aim outlasts the timeout, and the pause itself gives the failure that is asked for |
+| Postpone a move that the leader has decided on | Its search for a faulty machine would then judge the wrong group, and a handover may be under way |
+| **Have the leader keep ranks that need not leave, until they fail** | Three conditions in the leader. A script's blow no longer falls inside a search for a faulty machine |
+
+We took the last. Each blow comes once, with 0.4.1's demand. Blows during audits and searches remain in the soaks, the simulation and `test_audits`, and in a script's later kills during recovery.

@@ -11,7 +11,6 @@ from random import Random
 
 import psutil
 
-from faultlab.checker import shows_failure
 from faultlab.record import Fired, Json
 from faultlab.rig.cluster import Cluster
 from faultlab.rig.jobs import Job
@@ -21,10 +20,9 @@ from faultlab.rig.sandbox import send
 from qshard import faults
 
 _STEPS_TO_REACH_A_POINT = 30
-_MOST_BLOWS = 4
 _POINTS_OF_A_JOB = (
     *("memory.", "rank.", "reduce.", "remap.", "shard.writing", "stream."),
-    *("ranks.moved", "recovery"),
+    *("ranks.targeted", "recovery"),
 )
 """These points know their run."""
 _PROGRESS = re.compile(r"step \d+: [\w ]+(, \d+% done, .* left)?\n")
@@ -65,15 +63,25 @@ class Scene:
     def strike(self, fault: Fault) -> None:
         """Inject the fault, and return when steps are being committed again.
 
-        A run may move to other ranks of its own accord, for an audit or to avoid a suspect. A blow
-        that meets such a move and aborts nothing is repeated, and the last one must abort a step.
+        A run may move to other ranks of its own accord, as for an audit. So before a blow that must
+        abort a step, the leader is told to keep its ranks until they fail.
         """
-        for _ in range(_MOST_BLOWS):
-            with self._mark("ranks.moved") as move:
-                fired = self._inject(fault)
-            if not (fired.aborts and move.firings) or shows_failure(self._notices(), fired):
-                break
-        self.lab.recorder.add(fired)
+        aborts = self.job().run if fault.aborts and not self.is_shared else ""
+
+        def aim() -> None:
+            if aborts:
+                self.trip("ranks.targeted", "damage")
+
+        def has_struck() -> bool:
+            if has_missed := fault.inject(self) is False:
+                aim()
+            return not has_missed
+
+        aim()
+        began = time.time()
+        self.lab.wait_until(f"{fault.name} strikes", has_struck)
+        self.lab.await_steps()
+        self.lab.recorder.add(Fired(fault.name, began, aborts, fault.hits_leader))
 
     @contextmanager
     def armed(
@@ -147,16 +155,6 @@ class Scene:
         if run and point.startswith(_POINTS_OF_A_JOB):
             conditions["run"] = run
         return faults.arm(self.lab.points, point, action, times, **conditions)
-
-    def _notices(self) -> list[Json]:
-        return self.lab.ask("history", *self.job().locator, "--notices")
-
-    def _inject(self, fault: Fault) -> Fired:
-        began = time.time()
-        self.lab.wait_until(f"{fault.name} strikes", lambda: fault.inject(self) is not False)
-        self.lab.await_steps()
-        aborts = self.job().run if fault.aborts and not self.is_shared else ""
-        return Fired(fault.name, began, aborts, fault.hits_leader)
 
     @contextmanager
     def _mark(self, point: str) -> Iterator[faults.Fault]:

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Since machines change seats every hundredth step, a run no longer needs the same ranks and machines at every moment. Any fault that aims by `status` can meet that gap. The product was right.
 
-**Fix.** If the run moved to other ranks during a fault, without a failure, and the history has none for that fault, it is injected again. The checker demands a failure for the fourth blow at the latest. A fault that meets no move is judged as before.
+**Fix.** The order is forced. Before a blow that must abort a step, the trial waits until the leader has passed `ranks.targeted`. It does so only after a step, with no move decided or under way, and then keeps those ranks until they fail. The blow comes once, and the checker demands its failure.
 
-The first fix knew only audits, and one repetition. A later record had three moves within eight seconds, two of them to try a suspect machine, so the leader now marks every move. It does so once the new ranks are up: a mark at the dismissal could fall just before a fault's start, with the old ranks still there to be struck.
+Two earlier fixes repeated a blow that had met a move: once, and then up to four times, after a record had three moves within eight seconds. That was [weaker](../record-0.5.0-tests.md#the-repeated-blow), and could still fail by luck.
 
-**Test.** `tests/faults/test_scene.py::test_a_fault_is_repeated_only_if_a_move_may_have_spoilt_its_aim`
+**Test.** `tests/faults/test_scene.py::test_a_blow_that_must_abort_a_step_comes_once_after_the_leader_keeps_its_ranks`, and `tests/cluster/test_audits.py::test_ranks_that_a_fault_trial_aims_at_stay_past_an_audit_until_they_fail`

@@ -77,6 +77,16 @@ def test_sound_machines_pass_in_silence_and_keep_the_bits(machines, arm):
     assert not client.verify("a").problems
 
 
+def test_ranks_that_a_fault_trial_aims_at_stay_past_an_audit_until_they_fail(machines, arm):
+    client, targeted = machines(2).client, arm("ranks.targeted", "damage")
+    killed = arm("rank.request", "kill", step=120, rank=0)
+    first = arm("rank.request", "damage", step=1, rank=0)  # It only counts.
+    events = list(train(client, "a", 130, **on(2)))
+    assert targeted.firings and killed.firings[0].pid == first.firings[0].pid
+    assert len(said(events, "failed")) == 1 and not audit_of(client).is_owed
+    assert_matches_reference_run(client, "a", events, planned_ranks=2)
+
+
 @pytest.mark.parametrize(("steps", "repetitions"), [(49, 0), (50, 1), (60, 1), (110, 2)])
 def test_a_lone_machine_repeats_at_most_one_step_in_fifty(steps, repetitions, client, run, arm):
     repeating = arm("rank.request", "damage", times=9, request="prepare", rank=0)  # It only counts.

@@ -1,7 +1,6 @@
 """A fault lasts until it has struck, whatever else clients are told meanwhile."""
 
 import errno
-import time
 from random import Random
 from types import SimpleNamespace
 
@@ -65,28 +64,23 @@ def test_a_blow_spares_the_ranks_of_other_jobs(tmp_path, monkeypatch):
         assert faults.fault_point("remap.halfway", run="first", rank=1)
 
 
-@pytest.mark.parametrize(
-    ("moves", "aborts", "blows"),
-    [(1, False, 2), (2, False, 3), (9, False, 4), (1, True, 1), (0, False, 1)],
-)
-def test_a_fault_is_repeated_only_if_a_move_may_have_spoilt_its_aim(
-    tmp_path, monkeypatch, moves, aborts, blows
+@pytest.mark.parametrize("aborts", [True, False])
+def test_a_blow_that_must_abort_a_step_comes_once_after_the_leader_keeps_its_ranks(
+    tmp_path, monkeypatch, aborts
 ):
-    def inject(_):
-        time.sleep(0.001)
-        times.append(time.time())
-        if len(times) <= moves:
-            faults.fault_point("ranks.moved")
+    def wait_until(_, condition):
+        if faults.fault_point("ranks.targeted", run="first"):
+            happened.append("kept")
+        assert condition()
 
     monkeypatch.setattr(faults, "_folder", str(tmp_path))
-    times, record = [], []
+    happened, record = [], []
+    recorder = SimpleNamespace(add=record.append)
     lab = SimpleNamespace(
-        points=tmp_path,
-        wait_until=lambda _, condition: condition(),
-        await_steps=lambda: time.sleep(0.001),
-        ask=lambda *_: [{"kind": "failed", "time": times[0]}] * aborts,
-        recorder=SimpleNamespace(add=record.append),
+        points=tmp_path, commits=[], wait_until=wait_until, await_steps=list, recorder=recorder
     )
-    Scene(lab, Random(0), lambda: Job("first"), tmp_path).strike(Fault("kill", inject))
-    (fired,) = record
-    assert len(times) == blows and fired.aborts == "first" and fired.began < times[-1] < fired.time
+    lab.sandbox = SimpleNamespace(process=lambda _: None)
+    fault = Fault("kill", lambda _: happened.append("struck"), aborts)
+    Scene(lab, Random(0), lambda: Job("first"), tmp_path, "a cluster").strike(fault)
+    assert happened == ["kept"] * aborts + ["struck"]
+    assert [fired.aborts for fired in record] == ["first" * aborts]

@@ -211,7 +211,7 @@ class DurableJob(RunJob):
                     if is_timed:
                         reason, is_timed = reason_to_leave(), False
                     rehearses = is_training and not reason and self._should_rehearse(group, reports)
-                    is_audited = audits.is_due_after(action, group)
+                    is_audited = not group.is_a_target and audits.is_due_after(action, group)
                     waits = reason or rehearses or (is_audited and _may_end(group))
                     ahead = 0 if waits else _requests_ahead(group, reports)
                     if clock.now() >= self._saves_again_at:

@@ -117,7 +117,7 @@ class JobRunner:
 
     async def run_to_end(self, job: Job) -> None:
         """Launch ranks for the job to work on, and again after each failure or change of ranks."""
-        pause_s, is_moving = None, False
+        pause_s = None
         while True:
             has_ranks, began_at = False, clock.now()
             try:
@@ -133,8 +133,6 @@ class JobRunner:
                         await self._launch(job)
                     finally:
                         announcing.cancel()
-                    if is_moving:
-                        fault_point("ranks.moved", run=job.run)
                 assert self.group
                 has_ranks, job.state = True, "running"
                 self._watch_departures(job, self.group)
@@ -149,11 +147,9 @@ class JobRunner:
                 if reason is Reason.OTHER_SEATS and not self.reservation.claim.must:
                     self._changing_seats = seats_of(self.group.counts)
                 self.halt(reason is Reason.NEW_PLAN)
-                is_moving = True
                 await self.reservation.make_room(job)
             except RestartOnOtherRanks:
                 self.halt()
-                is_moving = True
             except LostTargetError:  # Its repair may need this job's room.
                 self.halt()
                 self.reservation.defer()
@@ -165,7 +161,7 @@ class JobRunner:
                 if isinstance(error, Failure) and error.cause == "defect" and not has_ranks:
                     # Placing a plan and building its tables give the same result every time.
                     raise QshardError(f"the job cannot be set up: {error}") from None
-                pause_s, is_moving = self._recover(job, error, began_at), False
+                pause_s = self._recover(job, error, began_at)
 
     def halt(self, is_between_plans: bool = False) -> None:
         """End the epoch. The job keeps its room."""
@@ -206,7 +202,6 @@ class JobRunner:
     def _note_handover(self, job: Job, group: RankGroup) -> None:
         job.machines = tuple(machine.name for machine in group.counts)
         self._stragglers.watch(list(group.counts))
-        fault_point("ranks.moved", run=job.run)
 
     def _finds_slow(self, job: Job, sets_aside: Callable[[Job, RankGroup], bool]) -> bool:
         """Look for slow machines, and mark those that are set aside as leaving."""
@@ -233,6 +228,10 @@ class JobRunner:
             job.announce("set_aside", message)
         job.forget_old_limits(self._timeouts.set_aside_s)
         reason = None
+        if news is None and not (self._departures.is_under_way or self.group.has_leavers):
+            self.group.is_a_target |= fault_point("ranks.targeted", run=job.run)
+            if self.group.is_a_target:
+                return None
         self._finds_slow(job, self._stragglers.should_move)
         if self._departures.slow or news is not None:
             reason = Reason.MACHINE_LEFT_OUT
@@ -290,6 +289,8 @@ class JobRunner:
             again = "the step starts again, or goes on from a saved position"
             job.announce("leaving", f"the notice of {names} is over, so {again}")
             return True
+        if self.group.is_a_target:
+            return False
         if self._finds_slow(job, self._stragglers.should_restart):
             return not self._departures.can_replace_all()
         possible = (

@@ -102,6 +102,8 @@ class RankGroup:
         self.staging = asyncio.Lock()
         """Held by whoever pauses the ranks or gives them a stage, since they take one at a time."""
         self.should_restart: Callable[[], bool] = lambda: False
+        self.is_a_target = False
+        """Whether a fault test aims at these ranks, so that no audit or move may end them."""
         self._membership, self._timeouts = membership, timeouts
         self._machines = list(counts)
         self._answered_gauges: list[Gauge | None] = [None] * len(counts)
