@@ -197,4 +197,5 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [large-runs-0.4.0.md](large-runs-0.4.0.md) | An entangled state of 38 qubits, and a job of 1,000 ranks |
 | | [large-runs-0.5.0.md](large-runs-0.5.0.md) | Release 0.5.0 on separate machines: its gain, 38 entangled qubits in a bucket, and scaling |
 | | [release-figures.md](release-figures.md) | Every run behind the figures of release 0.4.0 |
+| | [earlier-figures/release-0.4.md](earlier-figures/release-0.4.md) | The figures that the manual gave for 0.4.0 and 0.4.1 |
 | | [small-sweeps.md](small-sweeps.md) | Why some small sweeps took longer than in release 0.3.0 |

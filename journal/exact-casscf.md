@@ -41,9 +41,14 @@ No rule finds the lowest minimum. Formamide (10,10) in cc-pVDZ ends at -169.0950
 
 N2 at 1.1 Å in cc-pVDZ, with 14 electrons in 14 orbitals, on 32 quiet vCPUs. Both began from the same RHF orbitals with their default settings, and ran once. We wanted to be twice as fast.
 
+    python -m benchmarks.casscf 14 [--symmetry] [--pyscf]
+
 | | `exact(optimize_orbitals=True)` | `mcscf.CASSCF` |
 | --- | --- | --- |
-| With D2h | 27 s and 130 steps, to -109.1566973 | Cut off after 120 s |
-| Without symmetry | Cut off after 120 s | Cut off after 64 s |
+| With D2h | 42.7 s, to -109.15669733 | 176 s, to -109.15669722 |
+| Without symmetry | **Cut off after 220 s** | Not run |
 
-So with symmetry it is over four times as fast, but the two energies could not be compared. Without symmetry the question is open.
+So with symmetry it is 4.1 times as fast. An earlier run, whose script was not kept, took 27 s to the same energy.
+
+**Without symmetry the ranks never got to work.** The whole machine used 226 processor seconds in those 220. On another machine, the client was in `natural_irreps.natural_order` at both of two samples.
+That is the test for a saddle, which takes density matrices from PySCF's selected CI on one core. A molecule that has no symmetry at all was not timed.

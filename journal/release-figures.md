@@ -1,7 +1,7 @@
 # The figures of release 0.4.0
 
 The manual had three pages of figures from 54 commits, and they contradicted each other. We measured the headline figures again, together, and
-[Performance](../docs/reference/performance.md) quotes them. The old pages are kept as [performance](earlier-figures/performance.md), [scaling](earlier-figures/scaling.md) and [capacity](earlier-figures/capacity.md).
+[its manual](earlier-figures/release-0.4.md) quoted them. The old pages are kept as [performance](earlier-figures/performance.md), [scaling](earlier-figures/scaling.md) and [capacity](earlier-figures/capacity.md).
 
 The machine had 32 vCPUs of an AMD EPYC with AVX2 alone, and ran nothing else. Its host is shared. The programs took turns, three times each, on seeds that no tuning had seen.
 [rounds.py](release-figures/rounds.py) runs `qshard train --json --save-state never` for 2 steps above 26 qubits, 5 above 20, and else 40. A time is the median of the steps after the first.
