@@ -1,5 +1,7 @@
 # Release 0.5.0 on separate machines
 
+All machines were virtual, and their hosts served others too. The four clusters cost 695 core-hours.
+
 ## Is the gain over 0.4.1 real?
 
 The [timings on limited links](speed-over-0.4.1.md#limited-links) shared their cores, and gained 1.23 where their bytes promised 1.92. Only machines with cores and links of their own can say which is true.
@@ -49,9 +51,28 @@ We had expected either the links or the cores to limit a step. Neither did: in a
 A fetch that was over its limit lost the records of the last five capped runs of `uccsd-34`. Their times and energies are those that we had read before, and their link's bytes are those of the uncapped runs.
 These two clusters cost 270 core-hours.
 
-### The same on calm machines?
+### The same on calmer machines?
 
 To tell the release's cost from the hosts', we repeat the capped case with the newest code, on the machines of the largest cluster that lose the least time to their hosts. Two groups of 33 machines with two cores, for 18 minutes, cost 40 core-hours.
+
+### Answer: 1.45 with the newest code, on machines that were not calm
+
+The new release was at 5d509827, which has the fixes for serial Python and prefetches for kept states. We took the 64 of 96 machines that had lost the least time in the job of 496, all under 15%. Each node was pinned to one of two vCPUs, with 640 Mbit/s.
+The probes found 585 and 450 Mbit/s. Each run gives its second step. Energies agreed to 5e-14, and nothing was retried.
+
+| Seconds | 0.4.1 | New | Gain of the medians | Of the first steps | Busiest link: 0.4.1, new | `plan` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `su2-linear-28` | 24.4, 21.6, 22.5 | 18.7, 17.7, 16.7 | 1.27 | 0.99 | 13.5, 10.7 | 17.8 |
+| `lucj-32` | 18.0, 19.0, 18.6 | 15.7, 13.4, 12.7 | 1.38 | 1.30 | 15.2, 10.2 | 14.7 |
+| `uccsd-34` | 50.5, 47.9, 51.0 | 34.4, 34.6, 42.0 | 1.46 | 1.51 | 34.3, 17.4 | 28.0 |
+| `uccsd-mp2-32`, trained | 81.6, 84.7, 84.0 | 45.9, 66.6, 48.3 | 1.74 | 1.55 | 55.2, 29.1 | 58.5 |
+| Geometric mean | | | **1.45** | 1.32 | | |
+
+The new steps take 1.3 to 2.0 times their link's time, and `plan` is between 19% too short and 21% too long. The bytes are as above, but that `uccsd-mp2-32`'s rose from 39.7 to 43.4 GB, since its plan has changed.
+The time outside exchanges is now 7 to 36% longer than with 0.4.1.
+
+**Choosing calm machines failed.** In each step, the worst one still lost 31 to 64% of its time to its host. So we cannot say how much of the rise from 1.20 is the code's, and how much the hosts'. We did not repeat the case of four threads.
+We wanted a gain of 2.0 for the molecules, and 1.8 for `su2-linear`. Neither is met.
 
 ## Are the new passes right at full size?
 
@@ -109,3 +130,5 @@ These energies have no exact values to be checked against.
 - **Coordination scales, and the step does not quite.** 496 is no power of two, so some ranks hold nine of the 4,096 shards and the others eight. The Hamiltonian grows with the qubits. And more machines have a worse slowest one, as [the trace](where-the-time-goes.md#release-050-on-496-machines) shows.
 - **Tested spares make a loss cheap.** The two larger jobs rehearsed once after step 1, for 30 and 41 s, which is not in the steps above. A loss then cost only its detection and the step. The smallest job had no tested spare, so it spent 23 s on a rehearsal and 43 s on repeating step 2.
 - The job of 32 set a machine aside in step 2, whose arithmetic was 3.5 times too slow. The larger ones named none, but their two most disturbed machines became spares at the next launch.
+
+This cluster cost 355 core-hours, with the repeated comparison above. Starting it took a quarter of that.

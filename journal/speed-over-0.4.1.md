@@ -24,7 +24,7 @@ The first four have trained angles: 20 steps of L-BFGS for UCCSD, 39 for `solve`
 **Only `uccsd-28` and `cz-22` meet their targets.** The new steps take 1.5 to 2.1 times their link's time, and ADAPT's 4.2, where 1.15 is wanted. `plan` is 12 to 33% short, and 64% for ADAPT.
 
 **The set-up had a flaw: the links were not the only limit.** To save time the eight cases ran side by side, so four ranks shared each core. In [traced steps](where-the-time-goes.md#with-the-grid-on-limited-links) the cores were idle for only 11 to 12% of the time, and a computing rank was on its core for under a third of it.
-`plan` was told of whole cores. ADAPT's rate was also too high, since it was chosen before its bytes were known. The links' times are counted by the kernel, and do not depend on this. We expect the gains on unshared cores to lie between the two columns, but have not measured them.
+`plan` was told of whole cores. ADAPT's rate was also too high, since it was chosen before its bytes were known. The links' times are counted by the kernel, and do not depend on this. We expect the gains on unshared cores to lie between the two columns. [On separate machines](large-runs-0.5.0.md#is-the-gain-over-041-real), other sizes gained 1.05 to 1.45 in the mean.
 
 **The new release can need more processor time.** The busiest machine's rose from 6.8 to 8.9 s for `uccsd-mp2-28`, from 7.6 to 9.7 for `scramble-24`, from 1.5 to 1.8 for `uccsd-28` and from 2.4 to 2.6 for ADAPT. So where cores limit several machines, a step can be slower than with 0.4.1, as ADAPT's was.
 
