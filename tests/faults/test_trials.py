@@ -71,6 +71,8 @@ def test_a_broken_product_is_caught(name, storage, tmp_path):
 @pytest.mark.slow
 @pytest.mark.parametrize("name", LONG)
 def test_long_trials(name, storage, tmp_path):
+    if name.startswith("outlive/exact") and storage == "irrep":
+        pytest.skip("its lattice has no point group")
     violations = check(run_trial(LONG[name], tmp_path, storage))
     may_be_late = (name, storage) == ("slow/cores/one", "sector")
     late = [each for each in violations if may_be_late and "is replaced within" in each.message]
