@@ -4,7 +4,7 @@ All machines were virtual, and their hosts served others too. The four clusters 
 
 ## Is the gain over 0.4.1 real?
 
-The [timings on limited links](speed-over-0.4.1.md#limited-links) shared their cores, and gained 1.23 where their bytes promised 1.92. Only machines with cores and links of their own can say which is true.
+The [timings on limited links](speed-over-0.4.1.md#limited-links-on-shared-cores) shared their cores, and gained 1.23 where their bytes promised 1.92. Only machines with cores and links of their own can say which is true.
 
 We time both releases in turn on 32 machines, three times each: `su2-linear-28`, `lucj-32` and `uccsd-34` with random angles, and `uccsd-mp2-32` after 20 steps of L-BFGS.
 The links are tunnels that use the machines' own cores, so each machine gets four. To end in time, each workload has its own 32 machines and a coordinator: 528 cores for about 25 minutes, or 220 core-hours.

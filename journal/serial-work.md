@@ -1,6 +1,6 @@
 # The work that one thread does in every step
 
-**Problem.** With the grid and kept states, links carried 1.6 to 2.4 times fewer bytes, but [steps gained far less](speed-over-0.4.1.md#limited-links), and some needed more processor time than with 0.4.1.
+**Problem.** With the grid and kept states, links carried 1.6 to 2.4 times fewer bytes, but [steps gained far less](speed-over-0.4.1.md#limited-links-on-shared-cores), and some needed more processor time than with 0.4.1.
 We suspected the packer, the roundings and the cipher. Most of it was Python that builds tables: for each slice, in every step, on one thread while all others wait.
 
 Unless it says otherwise, a figure is from four cores of a Xeon whose other cores were heavily loaded, with random angles.

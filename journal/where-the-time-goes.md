@@ -91,7 +91,7 @@ The table has no row for single requests. The tool now prints their median and 9
 
 ## With the grid, on limited links
 
-These are the first steps of two [timed cases](speed-over-0.4.1.md#limited-links), at fc6853d1. **This is far from full size:** 16 namespaces on one host, and each core also served three ranks of other cases.
+These are the first steps of two [timed cases](speed-over-0.4.1.md#limited-links-on-shared-cores), at fc6853d1. **This is far from full size:** 16 namespaces on one host, and each core also served three ranks of other cases.
 
 | | `su2-linear-24`, 100 Mbit/s | `uccsd-28`, trained, 60 Mbit/s |
 | --- | --- | --- |
