@@ -90,8 +90,8 @@ The table leaves out [the recorder's own errors](#where-the-checker-or-the-recor
 
 ## What was found
 
-1. **Fixed:** [a run failed for good when the stored state that it reads was lost](bugs/run-fails-when-its-target-is-lost.md).
-2. **Open:** a program of `open_run` that is killed or stopped after its last answer can never end its run. It gets every answer from the ledger, so no job starts, the last audit is not made, and the run stays `stopped`.
+1. **Fixed:** [a run failed for good when the stored state that it reads was lost](bugs/run-fails-when-its-target-is-lost.md). The first fix could deadlock, which the records of `5d509827` did not show, and another independent attempt did.
+2. **Fixed:** [a program of `open_run` that was interrupted after its last answer never ended its run](bugs/open-run-loses-its-last-audit.md), and so skipped the last audit.
 3. **The manual was wrong.** It said that a command waits 600 s for a silent cluster. One that has not yet reached a coordinator waits 10 s, so that a wrong cluster file shows soon. The manual now says so.
    The checker allows that error only to a new client during a fault of the leader or of all machines, and counts it.
 4. **A limit.** While a lost machine is away, `verify --repair` reports no problem for a file that has one copy left, and leaves the second to the leader, which makes it within seconds.
@@ -103,6 +103,8 @@ The table leaves out [the recorder's own errors](#where-the-checker-or-the-recor
 - The descent from a stored state ended 3.4e-9 from a reference that began at the true eigenvector, and so did its twin. `exact`'s tolerance leaves 5e-12 at the first step, and the path multiplies that,
   as it does a nudge of 1e-15 to the reference. At equal parameters the error is 6e-12. So the reference now begins at the stored amplitudes, which are compared with the eigenvector by themselves.
 - The first client took a returned status of `stopped` for an end, and called `analyze` wrongly. So the first record shows values, bits and kept steps, but not that every run ends.
+
+Another model read the first two changes, and judged them as strict as what they replaced.
 
 ## Not checked
 
