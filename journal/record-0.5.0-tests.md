@@ -66,3 +66,17 @@ The repetition hid one thing: a blow that lands on working ranks, is not reporte
 | **Have the leader keep ranks that need not leave, until they fail** | Three conditions in the leader. A script's blow no longer falls inside a search for a faulty machine |
 
 We took the last. Each blow comes once, with 0.4.1's demand. Blows during audits and searches remain in the soaks, the simulation and `test_audits`, and in a script's later kills during recovery.
+
+## The last changes
+
+A second model, which wrote none of them, read these at `f7fd29f6`. It ran none of the tests.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `Scene.strike` | As above | **As strict as 0.4.1's:** one blow, and the history must show it. It covers less, since no script's blow now races a move. [The record](record-0.5.0.md) strikes a leader that keeps no ranks for it |
+| `test_seeds`, checkpoints | Up to 175 more seeds are drawn until one loses a checkpoint | **As strict for every promise:** the first 25 and each further seed are checked, and the other counts still come from those 25. **Weaker as a rate** of lost checkpoints, which is no promise. By its author's count 6 of 130 seeds lose one, and 11 did before `7cbfc537`, so 25 seeds have none three times in ten |
+| `test_losses` | A run whose target's files are gone must go on, and no longer fail | Stricter. The old test pinned [a bug](bugs/run-fails-when-its-target-is-lost.md). The target must be whole again, and the bits are still compared |
+| `test_many_targets` | Two of ten active spaces must be refused, and no longer solved | **Another demand, and a right one.** PySCF's orbital energies show that both take half of each of two π shells, which the manual refuses. `FciSolver` is still checked on them. That `solve` gets their energies with `--orbitals` is not |
+| The mutant of crashes | A longer text is replaced | As strict. It is 0.4.1's line. A second call, for a store's failures, had made the short text ambiguous, and no mutant changes that one |
+| `test_kept_states` | 1.15 became 1.2 in two places | Stricter where a step must send more. Its two demands that a step sends no more than that are looser by as much, since they share the limit |
+| Replanned runs | The released digests are back | As strict. Every field of 0.4.1's `replanned.json` is unchanged, and a test demands those digests with the former planner's steps |

@@ -274,9 +274,13 @@ class Lab:
         self.start(machine)
 
     def drain(self, machine):
-        with suppress(qshard.RefusedError):
+        """Both commands may give up while no node leads. The lift is repeated until one does."""
+        with suppress(qshard.QshardError):
             qshard.cluster_drain(machine.name, self.file, timeout=8)
-        qshard.cluster_lift(machine.name, self.file)
+        while True:
+            with suppress(qshard.QshardError):
+                return qshard.cluster_lift(machine.name, self.file)
+            time.sleep(1)
 
     def replace(self, *machines):
         """Machines vanish with their disks. In a store, the new ones have other addresses."""
