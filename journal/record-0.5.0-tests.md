@@ -80,3 +80,4 @@ A second model, which wrote none of them, read these at `f7fd29f6`. It ran none 
 | The mutant of crashes | A longer text is replaced | As strict. It is 0.4.1's line. A second call, for a store's failures, had made the short text ambiguous, and no mutant changes that one |
 | `test_kept_states` | 1.15 became 1.2 in two places | Stricter where a step must send more. Its two demands that a step sends no more than that are looser by as much, since they share the limit |
 | Replanned runs | The released digests are back | As strict. Every field of 0.4.1's `replanned.json` is unchanged, and a test demands those digests with the former planner's steps |
+| `test_long_trials`, at `549e09bc` | The irrep case of `outlive/exact` is skipped | Nothing is lost. The trial is new, and by its author's account its lattice was refused that storage. So no trial has a search in an irrep outlive its machines |

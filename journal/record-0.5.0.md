@@ -88,6 +88,27 @@ The first three rounds ran two ledgers at a time on six cores of an overloaded m
 
 The table leaves out [the recorder's own errors](#where-the-checker-or-the-recorder-was-wrong). No value was wrong, no bit differed from a twin's, and no reported step was lost. The largest error was 1.8e-11.
 
+### After the last fix
+
+All four ledgers were recorded at once on `f7fd29f6`, with seed 4 and `--limit 900`. A whole run of CI shared the 24 cores, at a load of 200 to 300, and the command took 13 minutes. It has not been timed on quiet cores.
+
+| Ledger | Calls | Steps told | Faults | Planted errors found | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Folder store | 1,089 | 3,306 | 31 | 41 of 41 | None |
+| MinIO | 1,120 | 2,682 | 28 | 41 of 41 | None |
+| Ledger folder | 1,269 | 3,223 | 30 | 41 of 41 | None |
+| etcd, with a break | 1,102 | 3,100 | 26 | 41 of 41 | **Two,** by the rule `ends` |
+
+Again no value was wrong, no bit differed and no step was lost. Four new clients gave up, as finding 3 allows.
+
+**The record of etcd is not clean.** Starved nodes took 14 and 35 s to start, so two members were away at once, and a mute and a pause then hit the new generation. It had not served after 140 s, and two calls of `status` gave up after 90 s.
+The manual allows that error, and lists the slow start as [a known issue](../docs/reference/known-issues.md). The checker allows neither, and was left so.
+Then the recorder crashed on an error of `drain`, and took all nodes with it, so the record does not show that this generation would have served by itself.
+Started again from the same disks, the cluster served after 93 s with no operator. All runs ended with their twins' bits, and the last loss followed as usual.
+
+A second record of etcd with the same seed met its limit of 560 s under the same load, with three clients still at work, and so fails too. Its 323 calls and 19 faults show no wrong value, other bit, lost step or unexplained error.
+The last clean record of etcd is that of `5d509827`.
+
 ## What was found
 
 1. **Fixed:** [a run failed for good when the stored state that it reads was lost](bugs/run-fails-when-its-target-is-lost.md). The first fix could deadlock, which the records of `5d509827` did not show, and another independent attempt did.
@@ -114,4 +135,5 @@ Another model read the first two changes, and judged them as strict as what they
 - The refusal of a step for lack of ranks or memory (P11), the limit of 20 retries, priorities, spares, zones, and the times in which faults are noticed.
 - Handovers and positions saved inside a step, since steps were too short. [An earlier record](record-0.5.0/earlier.md) has both. A `simulate --run` was too short to be struck between its stages.
 - Other thread counts and instruction sets, `--replan`, runs of earlier formats, half and even storage, irreps, kept copies in a sector, several trained states, and the adapters.
+- The result of a run that was asked for half its steps is checked only by its steps and its status. So an error planted in such a spectrum was missed, in the record that was cut short.
 - The paths of Adam, L-BFGS and SPSA are compared only with their twins', and `solve`'s amplitudes are not derived from its parameters a second time.

@@ -338,6 +338,7 @@ class Lab:
 
     def await_nodes(self, deadline):
         """Wait until the leader knows every living node, and no dead one."""
+        found = None
         while time.time() < deadline:
             living = {own.pid for machine in self.machines for own in family(machine.node)}
             pids = [node.pid for node in found.nodes] if (found := self.survey(5)) else []
