@@ -56,11 +56,12 @@ def recovery(lab: Lab, setup: Setup | None = None, repeats: int = 7) -> None:
     def silence(leads: bool) -> float:
         """As when it loses power: it stops, and no packet comes from it."""
         leader = scene.cluster.leader()
-        name = (
-            leader
-            if leads
-            else scene.rng.choice([r["host"] for r in scene.ranks() if r["host"] != leader])
-        )
+
+        def workers() -> list[str]:
+            """List them. There are none while machines change seats for an audit."""
+            return [rank["host"] for rank in scene.ranks() if rank["host"] != leader]
+
+        name = leader if leads else scene.rng.choice(lab.wait_until("ranks run", workers))
         victims, address = lab.sandbox.processes(name), lab.sandbox.addresses[name]
         with ExitStack() as stack:
 

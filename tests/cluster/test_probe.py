@@ -8,7 +8,7 @@ from tests.support.commands import SmallProblem, qshard_json
 
 def test_plan_takes_the_machines_from_the_probe(standing, tmp_path):
     cluster = standing()
-    cluster.start(0, 1, slots=2, cores=2, memory_bytes=600 << 20)
+    cluster.start(0, 1, slots=2, cores=2, memory_bytes=800 << 20)
     [probed] = qshard_json("cluster", "probe", cluster.path, "--seconds=1")
     hardware, unmeasured = probed["hardware"], qshard.Hardware()
     assert probed["machines"] == 2 and hardware["ranks_per_machine"] == 2
