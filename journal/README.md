@@ -190,6 +190,8 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [release-0.1-figures.md](release-0.1-figures.md) | Speeds before sector storage, and the gain over the first working version |
 | | [manual.md](manual.md) | The manual's structure, and the tool that builds it |
 | | [ci-time.md](ci-time.md) | Where the tests' time goes, and what each cut gained |
+| | [slow-tests.md](slow-tests.md) | One run of nearly all slow tests, and how CI takes them in turns |
+| | [arm.md](arm.md) | Stored runs keep their bits on an emulated ARM |
 | | [benchmarking.md](benchmarking.md) | How the comparisons are made |
 | | [audit-0.4.0.md](audit-0.4.0.md) | The record of clients under faults, checked against each promise |
 | | [promises-0.5.0.md](promises-0.5.0.md) | Each promise and limit compared with the release before |
