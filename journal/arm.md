@@ -10,7 +10,7 @@ Python 3.11 and the pinned wheels for aarch64 ran under qemu-user 10.2, as a Neo
 
 ## Result
 
-**All 7 runs that had ended when we wrote this have the recorded bits,** of 39 that could be tried. They are the first in `tests/compat/runs.py`, and so have the oldest plans. The grid, kept states and lent psi were not reached.
+**All 30 runs that ended in the time that we had have the recorded bits,** of 39 that could be tried. We took them in the order of `tests/compat/runs.py`, the oldest first. None is of format 7, so the grid and lent psi are untested there.
 The source was that of 0.5.0 before its last fixes. This is no real ARM processor: it says nothing about speed, or about the order of memory accesses between threads.
 
 ## What failed

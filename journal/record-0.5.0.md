@@ -109,6 +109,9 @@ Started again from the same disks, the cluster served after 93 s with no operato
 A second record of etcd with the same seed met its limit of 560 s under the same load, with three clients still at work, and so fails too. Its 323 calls and 19 faults show no wrong value, other bit, lost step or unexplained error.
 The last clean record of etcd is that of `5d509827`.
 
+**A third, with the same seed on quiet cores, fails for another reason.** It has 2,621 calls, 6,712 steps and 37 faults, with no wrong value, other bit or lost step.
+But [a simulation's audit accused a sound machine](bugs/simulation-audit-accuses-a-sound-machine.md), so that run never ended. The checker counts 30 violations, and those that it prints all concern that run. One planted error had no place. This is not fixed.
+
 ## What was found
 
 1. **Fixed:** [a run failed for good when the stored state that it reads was lost](bugs/run-fails-when-its-target-is-lost.md). The first fix could deadlock, which the records of `5d509827` did not show, and another independent attempt did.

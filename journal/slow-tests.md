@@ -16,7 +16,7 @@ We ran 873 of them before 0.5.0, on a crowded machine, and most at 77369153. The
 | 2 | Active spaces that cut a degenerate shell, which is now refused | They expect the refusal, and pass |
 | 1 | A mutant's edit matched two lines | Mended, and passes |
 | 2 | `outlive/exact` asked for irrep storage of a lattice without a point group | Skipped. The other two storages pass |
-| 1 | `recovery/etcd` drew a victim from an empty list of ranks, probably while machines changed seats | It waits for ranks. Not repeated |
+| 1 | `recovery/etcd` drew a victim from an empty list of ranks, probably while machines changed seats | It waits for ranks, and passes on quiet cores |
 | 1 | The search for the mutant without extended loans passed its 900 s on starved cores | **Open:** we do not know whether it is still found |
 
 **114 did not run:** 41 long trials that judge by speed (`endure`, `crowd`, `slow`, `long-steps` and most of `recovery`), 52 cases that strike every number on two ranks, which take up to 37 minutes each, and about 20 of etcd's.

@@ -5,6 +5,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
+- [A simulation's last audit accused a sound machine](simulation-audit-accuses-a-sound-machine.md)
 - [`convert` keeps an angle that a device's rewriting drops](adapters-convert-keeps-dropped-angles.md)
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
