@@ -65,7 +65,7 @@ Such runs now [ask for a new plan](one-planner.md) instead.
 ## Pinning release 0.4.0
 
 Rotated bases, strips, estimates and unequal shares begin at sizes whose files would take many megabytes. So `tests/compat/forcing` lowers those limits in every process while a run is stored.
-Nothing is forced when a test goes on with it. The clusters lost power inside a step that has a saved position. `tests/compat/store_anew` makes all of it again, which is right only before the release.
+Nothing is forced when a test goes on with it. The clusters lost power inside a step that has a saved position. A script made all of it again until the release, and was then removed.
 
 Lists of the wanted passes, written for each format, had missed two kinds that 0.3.0 already stored: `LocalSpinPass` and `SubtileGroups`. `test_stored_kinds.py` now walks the stored types instead.
 It fails for a record that is in no run, and for a field that no run sets, unless that is on its list of known gaps.

@@ -5,7 +5,7 @@
 
 Runs record their host's name, so the script sets a neutral one in a namespace of its own.
 To pin a later format, add its folder and its trainings to `runs`, and run this with that release.
-It adds only what the folder lacks. `store_anew` replaces the folder of a format not yet released.
+It adds only what the folder lacks.
 """
 
 import json

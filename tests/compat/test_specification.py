@@ -56,7 +56,7 @@ def keys_and_tags(value):
 
 
 def test_entries_and_objects_have_their_envelopes(run_with_amplitudes):
-    version = {"python": 1, "strict-full": 4}.get(run_with_amplitudes.name, 7)
+    version = {"python": 1, "strict-full": 4}.get(run_with_amplitudes.name, 8)
     for path in *run_with_amplitudes.rglob("log/*"), *run_with_amplitudes.rglob("objects/*"):
         data, is_entry = path.read_bytes(), path.parent.name == "log"
         name = int(path.stem) if is_entry else path.name.removesuffix(".copy")

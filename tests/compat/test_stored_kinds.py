@@ -46,7 +46,9 @@ ALWAYS_AT_THEIR_DEFAULTS = """
     StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
-SINCE_THE_LAST_RELEASE = ""
+SINCE_THE_LAST_RELEASE = """
+    KeptState RunEntry.kept
+"""
 """Only a release stores runs, so the next one must store some with these."""
 
 

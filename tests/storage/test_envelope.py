@@ -9,9 +9,12 @@ from qshard.storage.run import Run
 from tests.support.runs import begun_run
 
 
-def test_a_reader_of_format_6_refuses_a_new_run(tmp_path, monkeypatch):
-    """It would drop an entry's `audit`, and go on with steps that are in doubt."""
+@pytest.mark.parametrize("number", [6, 7])
+def test_a_reader_of_an_earlier_format_refuses_a_new_run(number, tmp_path, monkeypatch):
+    """It would drop an entry's `audit`, or remove the files of its `kept` states."""
     begun_run(DirectoryLog(tmp_path))
-    monkeypatch.setattr(envelope, "FORMAT_VERSION", 6)
-    with pytest.raises(InputError, match="has format 7, and this release reads formats up to 6"):
+    monkeypatch.setattr(envelope, "FORMAT_VERSION", number)
+    with pytest.raises(
+        InputError, match=f"format 8, and this release reads formats up to {number}"
+    ):
         Run(DirectoryLog(tmp_path))

@@ -10,7 +10,7 @@ from qshard import codec
 from qshard.errors import InputError
 from qshard.storage.ledger import DamagedError, Log
 
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 """Of what this release writes. It reads every earlier one with the same types."""
 DAMAGED = "is damaged: it does not match its checksum"
 _MAGIC = b"qshard"

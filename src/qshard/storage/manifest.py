@@ -123,6 +123,14 @@ class SavedState(Struct, frozen=True, eq=False):
     """Set if the circuit was applied only this far."""
 
 
+class KeptState(Struct, frozen=True):
+    """A state whose files stay with a run for those that read it, whatever the run does next."""
+
+    state: StoredState = field(name="state")
+    readers: dict[str, str] = field(name="readers", default_factory=dict)
+    """The names of the other runs that read it, by identity. Empty for this run's own copy."""
+
+
 class Process(Struct, frozen=True):
     host: str = field(name="host")
     pid: int = field(name="pid")
@@ -174,6 +182,8 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     """One for each step of an evolution, or if a client owns the optimizer."""
     other_plans: tuple[str, ...] = field(name="other_plans", default=())
     """The hashes of further plans that the run may come back to."""
+    kept: tuple[KeptState, ...] = field(name="kept", default=())
+    """They are no `vectors`, so no step, new plan or return to an audit drops them."""
 
     def __post_init__(self) -> None:
         """Work out the milestone of a run of formats 1 to 4, which do not store it."""
@@ -194,10 +204,17 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
         return ({PSI: self.saved} if self.saved else {}) | self.other_vectors
 
     @property
+    def states(self) -> list[StoredState]:
+        """Every state that has files, each once: its vectors, and then those that it keeps."""
+        states = [saved.state for saved in self.vectors.values()]
+        own = {state.attempt for state in states}
+        return states + [each.state for each in self.kept if each.state.attempt not in own]
+
+    @property
     def attempts(self) -> set[str]:
-        """Name the folders with the shard files of its vectors, and of a request under way."""
+        """Name the folders with the shard files of its states, and of a request under way."""
         pending = self.checkpoint.attempts if self.checkpoint else ()
-        return {saved.state.attempt or "" for saved in self.vectors.values()} | {*pending}
+        return {state.attempt or "" for state in self.states} | {*pending}
 
 
 def first_entry(spec: RunSpec) -> RunEntry:

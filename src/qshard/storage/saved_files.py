@@ -59,5 +59,5 @@ def files_of_checkpoint(saved: Checkpoint) -> Writers:
 
 
 def files_of_entry(entry: RunEntry) -> Writers:
-    files = files_of_states(*(saved.state for saved in entry.vectors.values()))
+    files = files_of_states(*entry.states)
     return files | (files_of_checkpoint(entry.checkpoint) if entry.checkpoint else {})
