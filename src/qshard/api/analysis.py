@@ -35,7 +35,7 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.questions import Questions
 from qshard.api.run_states import StateSource, state_of
-from qshard.api.sameness import molecular_hamiltonian
+from qshard.api.sameness import hamiltonian_of, molecular_hamiltonian
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
 from qshard.api.spin_order import DoubtfulOrderError, order_of_states
 from qshard.arrays import Complexes, Floats
@@ -152,7 +152,7 @@ def analyze(
             log.warning("warning: the electrons and spin are left out, since %s.", doubt)
             order, has_sector = "interleaved", False
         notes = replace(notes, spin_order=order, orbitals=notes.orbitals or qubits // 2)
-        operator = subject.hamiltonian and notes.without_penalties(subject.hamiltonian)
+        operator = hamiltonian_of(subject) if run is not None else subject.hamiltonian
         fermionic = qubits == 2 * notes.orbitals and not notes.spin_sites
         if variance and operator is None:
             raise InputError("the variance needs a Hamiltonian")
@@ -198,7 +198,10 @@ def analyze(
         over_orbitals = of_orbitals or (density_matrices and not notes.spinors)
         fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
-        problem = replace(problem, space=subject.space and replace(subject.space, vectors=1))
+        if subject.space:
+            from qshard.compiler.search_space import space_for_reading  # It needs Numba.
+
+            problem = replace(problem, space=space_for_reading(problem, subject))
         problem = replace(problem, has_variance=variance)
         if variance and _keeps_more_than_its_pool(subject):
             problem = replace(problem, adaptation=subject.adaptation)

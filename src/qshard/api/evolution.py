@@ -28,7 +28,8 @@ from qshard.api.inputs import (
 from qshard.api.losses import span_of_stored
 from qshard.api.named_states import StateLike, check_alike, load_states, problem_on
 from qshard.api.run_states import ResultAtStep, RunState
-from qshard.api.runs import OnStep, detach_from, follow, temporary_run
+from qshard.api.runs import OnStep, detach_from, follow_to_end, temporary_run
+from qshard.api.sameness import hamiltonian_of
 from qshard.api.spin_order import order_label
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry import SpinOrder
@@ -54,6 +55,7 @@ class Evolution(ResultAtStep, frozen=True, eq=False):
 
     times: Floats
     energies: Floats
+    """NaN if a `step` was given without a Hamiltonian."""
     overlaps: Complexes
     """<start|state>, with the phase of the Hamiltonian's constant."""
     values: dict[str, Floats]
@@ -91,7 +93,7 @@ def evolve(
     Args:
         state: That at time 0: a run, one of its states, or a circuit with its parameters.
         hamiltonian: H. None is that of the state's run. With a `step` it is only measured, and
-            None is zero.
+            None is none: the energies are then NaN, and the last state has no Hamiltonian.
         times: They are reached in the given order. Each is one step of the run.
         observables: Operators by name.
         run: A directory, or with `cluster` a name. Without one, nothing is kept.
@@ -138,7 +140,10 @@ def evolve(
                 ref, problem, start.params, None, len(moments), saving, options, KIND, encoded,
                 labels=order_label(problem),
             )  # fmt: skip
-            detach_from(connection, events) if detach else follow(connection, events, on_step)
+            if detach:
+                detach_from(connection, events)
+            else:
+                follow_to_end(connection, events, on_step)
             found = evolution_of(connection, connection.client.snapshot(events.run))
         return found if run is not None else replace(found, run=None)
 
@@ -206,12 +211,19 @@ def evolution_of(connection: Connection, run: RunSnapshot) -> Evolution:
     settings = codec.decode(run.entry.spec.settings, EvolutionSettings)
     answers = connection.client.answers(run)
     rows = np.reshape([each.numbers for each in answers], (-1, 3 + len(settings.names)))
+    energies, status = np.array([each.value for each in answers]), connection.client.status(run)
+    if answers and not energies.any() and _has_only_a_step(connection.client.problem(run)):
+        energies, status = energies * np.nan, replace(status, energy=None)
     return Evolution(
         times=settings.times[: len(rows)].copy(),
-        energies=np.array([each.value for each in answers]),
+        energies=energies,
         overlaps=rows[:, 0] + 1j * rows[:, 1],
         values=dict(zip(settings.names, rows.T[3:].copy(), strict=True)),
         log_norms=rows[:, 2].copy(),
         run=run.name,
-        status=connection.client.status(run),
+        status=status,
     )._at(run)
+
+
+def _has_only_a_step(problem: Problem) -> bool:
+    return bool(problem.evolution and problem.evolution.step and not hamiltonian_of(problem))

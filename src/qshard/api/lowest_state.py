@@ -16,7 +16,7 @@ from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.in_process.training import trained as trained_here
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.pools import with_pool
-from qshard.api.runs import follow, temporary_run
+from qshard.api.runs import follow_to_end, temporary_run
 from qshard.api.verdict import doubts
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
@@ -320,7 +320,7 @@ class StateSearch:
             total = min(stretch, steps)
             events = client.train(run, problem, start.params, optimizer, total, "never", options)
             while True:
-                status = follow(self.connection, events, None)
+                status = follow_to_end(self.connection, events, None)
                 result, params = client.result(client.snapshot(events.run))
                 found = Ansatz(result.circuit, params)
                 has_ended = status.converged or status.stalled or not total == status.step < steps

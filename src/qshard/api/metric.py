@@ -1,6 +1,5 @@
 """The metric of a circuit's states, which is also called the quantum geometric tensor."""
 
-import operator
 from collections.abc import Iterable
 from typing import Unpack
 
@@ -13,7 +12,7 @@ from qshard.arrays import Complexes, Floats
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.loss import LossForm
-from qshard.model.numbers import listed
+from qshard.model.numbers import listed, whole_numbers
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank.requests import Evaluate
@@ -36,7 +35,10 @@ def metric(
     """
     loaded, values = load_point(circuit, params)
     chosen = [*range(len(values))] if block is None else listed(block, "block")
-    if wrong := [each for each in chosen if not 0 <= operator.index(each) < len(values)]:
+    if any(isinstance(each, bool | np.bool_) for each in chosen):
+        raise InputError("a block lists the numbers of parameters. For a mask, give np.flatnonzero")
+    chosen = [*whole_numbers(chosen, "the block's parameters")]
+    if wrong := [each for each in chosen if not 0 <= each < len(values)]:
         raise InputError(f"the circuit has {len(values)} parameters, and none numbered {wrong[0]}")
     directions = np.equal.outer(chosen, np.arange(len(values))).astype(float)
     found = _products(loaded, values, directions, resources)[:, chosen]

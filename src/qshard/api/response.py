@@ -18,10 +18,11 @@ from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.response_problem import Asked, Requested, ladder_questions, routed
 from qshard.api.response_results import GreensFunction, Spectrum, result_of
 from qshard.api.run_states import StateSource
-from qshard.api.runs import OnStep, detach_from, follow, temporary_run
+from qshard.api.runs import OnStep, detach_from, follow_to_end, temporary_run
 from qshard.api.spin_order import order_label, order_of_state, order_of_states
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinOrder, qubit_map
+from qshard.chemistry.foreign import is_fermionic
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.compiler.response_routes import Perturbation
 from qshard.errors import InputError, QshardError
@@ -70,7 +71,9 @@ def spectrum(
         imaginary_part: For an A that is not Hermitian: i times this is added to the operator.
         **options: The Hamiltonian, the steps, the run and where it runs.
     """
-    named: Mapping[str, Any] = operator if isinstance(operator, Mapping) else {"operator": operator}
+    named: Mapping[str, Any] = {"operator": operator}
+    if isinstance(operator, Mapping) and not is_fermionic(operator):
+        named = operator
     if not (named and all(isinstance(name, str) for name in named)):
         raise InputError("give an operator, or a dictionary from names to operators")
     if imaginary_part is not None and len(named) > 1:
@@ -258,7 +261,8 @@ def respond(
             )  # fmt: skip
             if detach:
                 detach_from(connection, events)
-            elif follow(connection, events, given.get("on_step")).state == "done":
+            else:
+                follow_to_end(connection, events, given.get("on_step"))
                 _require_steps(client.snapshot(events.run).entry, steps)
             found = result_of(connection, client.snapshot(events.run), steps)
         return found if run is not None else replace(found, run=None)

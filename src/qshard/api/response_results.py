@@ -11,7 +11,7 @@ from qshard.api.connection import Cluster, Connection, RunLike, connected, run_r
 from qshard.arrays import Complexes, Floats
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.events import RunStatus
-from qshard.errors import InputError
+from qshard.errors import InputError, QshardError
 from qshard.procedures.response import KIND
 from qshard.procedures.response_records import ResponseRecord, ResponseSettings
 
@@ -71,10 +71,16 @@ class Spectrum(Poles, frozen=True, eq=False):
     recurrences: list[LanczosResult]
     run: str | None
     status: RunStatus
+    unreached: tuple[str, ...] = ()
+    """The operators that an unfinished run has not begun. They are missing from all of this."""
 
     def error_at(self, z: ArrayLike) -> Floats:
-        """A bound on what more steps could change in `at`, off the real axis."""
+        """A bound on what more steps could change in `at`, off the real axis.
+
+        It is infinite while an operator is `unreached`.
+        """
         squares = sum(each.residual_at(z) ** 2 for each in self.recurrences)
+        squares += np.inf if self.unreached else 0.0
         return np.asarray(squares / _distance(z))
 
 
@@ -92,6 +98,8 @@ class GreensFunction(Struct, frozen=True, eq=False):
     recurrences: list[LanczosResult]
     run: str | None
     status: RunStatus
+    unreached: tuple[int, ...] = ()
+    """The orbitals q of which an unfinished run has not begun both terms."""
 
     def at(self, z: ArrayLike) -> Complexes:
         """G at these complex frequencies, by [z, p, q], or by [z, p] for the diagonal."""
@@ -103,8 +111,12 @@ class GreensFunction(Struct, frozen=True, eq=False):
         return found
 
     def error_at(self, z: ArrayLike) -> Floats:
-        """A bound on what more steps could change in each element of `at`, off the real axis."""
+        """A bound on what more steps could change in each element of `at`, off the real axis.
+
+        It is infinite for the `unreached` orbitals.
+        """
         found = np.zeros(np.shape(z) + self._shape)
+        found[..., np.isin(self.columns or self.orbitals, self.unreached)] = np.inf
         for each in self.recurrences:
             residual = each.residual_at(z)
             found[self._place(each.name, each)] += residual**2 / _distance(z)
@@ -115,7 +127,11 @@ class GreensFunction(Struct, frozen=True, eq=False):
     @property
     def trace(self) -> Poles:
         """The sum of the diagonal elements that were computed: the density of states."""
-        return _merged(self.recurrences)
+        if self.unreached:
+            raise QshardError(
+                f"the run has not reached orbital {self.unreached[0]} yet, and so has no trace"
+            )
+        return merged(self.recurrences)
 
     @property
     def _shape(self) -> tuple[int, ...]:
@@ -129,7 +145,7 @@ class GreensFunction(Struct, frozen=True, eq=False):
 def read_spectrum(run: RunLike, *, cluster: Cluster = None) -> Spectrum | GreensFunction:
     """What a run of `spectrum` or `greens_function` has found so far, also while it goes on.
 
-    Operators that it has not reached yet are left out.
+    Operators that it has not reached yet are left out, and `error_at` is infinite for them.
     """
     with connected(cluster) as connection:
         return result_of(connection, connection.client.snapshot(run_ref(run)))
@@ -149,19 +165,23 @@ def result_of(
         for number, link in sorted(record.latest.items())
     ]
     common = settings.energy, found, run.name, connection.client.status(run)
+    begun = [settings.starts[k] for k in settings.recurrences if record.has_reached(k, 1)]
+    waiting = (settings.starts[k] for k in settings.recurrences if not record.has_reached(k, 1))
+    unreached = tuple(dict.fromkeys(each.name for each in waiting))
 
     def parts(sign: int) -> dict[str, Poles]:
-        own = (each for each in settings.starts if each.has_recurrence and each.sign == sign)
+        own = (each for each in begun if each.sign == sign)
         return {
-            start.name: _merged([x for x in found if (x.name, x.sign) == (start.name, sign)])
+            start.name: merged([x for x in found if (x.name, x.sign) == (start.name, sign)])
             for start in own
         }
 
     if not settings.orbitals:
-        total = _merged(found)
-        return Spectrum(total.poles, total.weights, parts(1), *common)
+        total = merged(found)
+        return Spectrum(total.poles, total.weights, parts(1), *common, unreached)
     added, removed = ({int(name): own for name, own in parts(sign).items()} for sign in (1, -1))
-    return GreensFunction(settings.orbitals, settings.columns, added, removed, *common)
+    lacking = tuple(map(int, unreached))
+    return GreensFunction(settings.orbitals, settings.columns, added, removed, *common, lacking)
 
 
 def _recurrence(
@@ -182,7 +202,7 @@ def _recurrence(
     return LanczosResult(start.name, start.sign, start.sign * levels, first**2, remainders, others)
 
 
-def _merged(recurrences: list[LanczosResult]) -> Poles:
+def merged(recurrences: list[LanczosResult]) -> Poles:
     """Add up their diagonal elements, with each pole once."""
     poles = np.concatenate([np.zeros(0), *(each.poles for each in recurrences)])
     weights = np.concatenate([np.zeros(0), *(each.weights for each in recurrences)])

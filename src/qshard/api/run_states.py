@@ -29,7 +29,7 @@ from qshard.rank.loss_terms import StoredVector
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
-from qshard.storage.manifest import RunEntry
+from qshard.storage.manifest import RunEntry, lacks_a_point
 from qshard.units import counted
 
 
@@ -131,6 +131,13 @@ def _undoubted_result(connection: Connection, run: RunSnapshot) -> tuple[Problem
         raise QshardError(f"the run {run.name} has no state to give, since {doubt}")
     if run.entry.spec.kind == response.KIND:
         raise InputError(f"the run {run.name} holds spectra, and no state. Use read_spectrum")
+    return result_of_run(connection, run)
+
+
+def result_of_run(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
+    """Read a run's problem and the parameters of its result, and refuse one that has none yet."""
+    if lacks_a_point(run.entry):
+        raise InputError(f"the run {run.name} has evaluated no point yet, and so has no state")
     return connection.client.result(run)
 
 

@@ -27,6 +27,7 @@ from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.storage.ledger import DamagedError
+from qshard.units import counted
 
 OnStep: TypeAlias = Callable[[Committed], object]
 
@@ -161,6 +162,17 @@ def detach_from(connection: Connection, events: RunEvents) -> RunStatus:
             if event.kind in ("started", "queued", "refused"):
                 break
     return connection.client.status(events.run)
+
+
+def follow_to_end(connection: Connection, events: RunEvents, on_step: OnStep | None) -> RunStatus:
+    """Follow a run whose result means nothing before its end, and raise unless it gets there."""
+    found = follow(connection, events, on_step)
+    if found.state != "done":
+        raise QshardError(
+            f"the run {events.run.name} is {found.state} after {counted(found.step, 'step')}, and "
+            "so has no result. Repeat the call or command: a run that you named goes on from there"
+        )
+    return found
 
 
 def follow(connection: Connection, events: RunEvents, on_step: OnStep | None) -> RunStatus:

@@ -209,13 +209,18 @@ def _marks_of(problem: Problem) -> _Marks:
 
 
 def hamiltonian_of(problem: Problem) -> PauliSum | None:
-    """Return the problem's Hamiltonian without its penalties."""
+    """Return the problem's Hamiltonian without its penalties. An empty one stands in for none."""
+    found = _stored_hamiltonian(problem)
+    return found if found and (found.constant or len(found.x)) else None
+
+
+def _stored_hamiltonian(problem: Problem) -> PauliSum | None:
     return problem.hamiltonian and ChemistryNotes.of(problem).without_penalties(problem.hamiltonian)
 
 
 def _has_same_hamiltonian(stored: Problem, given: Problem) -> bool:
     """Allow no difference, but for the small one that one molecule's rounded orbitals explain."""
-    first, second = map(hamiltonian_of, (stored, given))
+    first, second = map(_stored_hamiltonian, (stored, given))
     if not (first and second):
         return False
     change, scale = first - second, tolerance_scale(second)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.api.connection import Connection, log, run_name
 from qshard.api.notes import ChemistryNotes
-from qshard.api.run_states import order_of_results
+from qshard.api.run_states import order_of_results, result_of_run
 from qshard.api.runs import circuit_of
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
@@ -54,7 +54,7 @@ class EarlierResult(NamedTuple):
     @classmethod
     def read(cls, connection: Connection, run: FilePath) -> "EarlierResult":
         """Take the run's newest step."""
-        return cls(run, *connection.client.result(connection.client.snapshot(run_name(run))))
+        return cls(run, *result_of_run(connection, connection.client.snapshot(run_name(run))))
 
     @property
     def source(self) -> tuple[str, str]:

@@ -27,6 +27,8 @@ from qshard.paths import local_path
 if TYPE_CHECKING:
     from qshard.api.named_states import StateLike
 
+_MOST_POINTS = 10**6
+
 
 def evolve(
     start: Annotated[str, Argument(metavar="CIRCUIT|[STATE:]RUN", help="The state at time 0.")],
@@ -75,6 +77,8 @@ def evolve(
         print_json(found)
         return
     columns = {"time": found.times, "energy": found.energies, "overlap": found.overlaps}
+    if found.status.energy is None:
+        del columns["energy"]
     columns |= {"log of the norm": found.log_norms} if imaginary else {}
     rows = zip(*columns.values(), *found.values.values(), strict=True)
     print()
@@ -94,13 +98,16 @@ def numbers_or_range(text: str, option: str) -> list[float]:
     """Read numbers with commas between, or FIRST:LAST:COUNT."""
     try:
         if ":" not in text:
-            return [*map(float, text.replace(",", " ").split())]
-        first, last, count = text.split(":")
-        gap = float(last) - float(first)
-        return [
-            float(first) + gap * k / max(int(count) - 1, 1) for k in range(min(int(count), 10**6))
-        ]
+            return [*map(float, text.rstrip(", ").split(",") if "," in text else text.split())]
+        start, end, points = text.split(":")
+        first, last, count = float(start), float(end), int(points)
     except ValueError:
         raise InputError(
             f"{option} takes numbers with commas between, or FIRST:LAST:COUNT, not {text!r}"
         ) from None
+    if not (1 if first == last else 2) <= count <= _MOST_POINTS:
+        raise InputError(
+            f"in {option} {text}, the last number counts the points from FIRST to LAST, and is no "
+            f"step. It must be between 2 and {_MOST_POINTS:,}"
+        )
+    return [first + (last - first) * k / max(count - 1, 1) for k in range(count)]

@@ -129,6 +129,7 @@ def export(
     from qshard import formats
     from qshard.api.notes import ChemistryNotes
     from qshard.api.run_states import trained_state
+    from qshard.api.sameness import hamiltonian_of
 
     with _found(run, cluster, offline) as (connection, found):
         source = trained_state(connection, connection.client.snapshot(found), state or 0)
@@ -138,8 +139,7 @@ def export(
         output / "params.txt": formats.write_params(params).encode(),
     }
     notes = ChemistryNotes.of(problem)
-    if problem.hamiltonian:
-        operator = notes.without_penalties(problem.hamiltonian)
+    if operator := hamiltonian_of(problem):
         files[output / "hamiltonian.txt"] = formats.write_operator(operator).encode()
     write_files(files, force)
     if notes.penalties:

@@ -15,7 +15,7 @@ from qshard.compiler.lowering.lower import lower
 from qshard.compiler.sector.detection import find_sector
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.subgroups import padded_size
-from qshard.compiler.storage import measured_flips, with_group
+from qshard.compiler.storage import measured_flips, spin_up_of, with_group
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -92,13 +92,25 @@ def with_whole_residuals(problem: Problem) -> Problem:
 
 def require_conserved(operator: PauliSum, span: Span) -> None:
     """Refuse an operator that changes the number of electrons of either spin."""
-    sector = _sector_of(span, operator.x)
-    shape = Shape(max(span.qubits, MIN_SHARD_QUBITS), is_real(operator), 0, sector)
-    if sector and len(leaving_terms(terms_of(operator, shape), sector)):
+    if not _keeps_counts(operator, span):
         raise InputError(
             "this operator does not keep the number of electrons of each spin. Leave out "
             "--electrons to search all states, or give the other --spin-order"
         )
+
+
+def span_of_image(operator: PauliSum, span: Span) -> Span | None:
+    """Widen a span to the counts that an operator keeps. None if it keeps them all."""
+    if _keeps_counts(operator, span):
+        return None
+    total = within_counts(span.qubits, span.reference, [sum(span.conserved)])
+    return total if _keeps_counts(operator, total) else within_counts(*span[:2], [])
+
+
+def _keeps_counts(operator: PauliSum, span: Span) -> bool:
+    sector = _sector_of(span, operator.x)
+    shape = Shape(max(span.qubits, MIN_SHARD_QUBITS), is_real(operator), 0, sector)
+    return not (sector and len(leaving_terms(terms_of(operator, shape), sector)))
 
 
 def vector_count(
@@ -136,7 +148,7 @@ def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
     real = circuit.real and all(map(is_real, problem.operators))
     space = Space(real=real, vectors=1, reference=span.reference, flips=span.flips)
     flips, relaxes = measured_flips(problem), bool(problem.relaxation)
-    sector = None if storage == "full" else _sector_of(span, flips, is_square=relaxes)
+    sector = None if storage == "full" else _sector_of(span, flips, spin_up_of(problem), relaxes)
     if sector and not _conserves(circuit, span):
         log.info(
             "The circuit does not keep the same numbers of particles, so the full vector is stored."
@@ -158,19 +170,34 @@ def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
     return space
 
 
+def space_for_reading(problem: Problem, stored: Problem) -> Space | None:
+    """Choose the storage of one vector in which a problem measures the state of a `stored` one.
+
+    That is the state's own, unless density matrices need other rows.
+    """
+    space, rows = stored.space, spin_up_of(problem)
+    if not space:
+        return None
+    if rows and space.counts and space.row_axes & ((1 << stored.circuit.qubits) - 1) != rows:
+        space = replace(space_holding(problem, span_of(stored), "auto"), real=space.real)
+    return replace(space, vectors=1)
+
+
 def in_sector(space: Space, sector: Sector) -> Space:
     """Return the space with this storage."""
     space = replace(space, row_axes=sector.row_axes, counts=sector.counts)
     return replace(space, labels=sector.labels, irrep=sector.irrep)
 
 
-def _sector_of(span: Span, flips: np.ndarray, *, is_square: bool = False) -> Sector | None:
-    """Find the sector of the span's counts. Of two, the first is that of the rows.
+def _sector_of(
+    span: Span, flips: np.ndarray, rows: int | None = None, is_square: bool = False
+) -> Sector | None:
+    """Find the sector of the span's counts. Of two, the first is that of the `rows` by default.
 
     If it `is_square`, the rows get half of any idle qubits.
     """
     circuit = LoweredCircuit(span.qubits, span.reference, (), (), True, (), span.conserved)
-    rows = span.conserved[0] if len(span.conserved) == 2 else None
+    rows = rows or (span.conserved[0] if len(span.conserved) == 2 else None)
     if rows and is_square:
         rows |= mask_of(range(span.qubits, MIN_SHARD_QUBITS, 2))
     return find_sector(circuit, max(span.qubits, MIN_SHARD_QUBITS), flips, rows)

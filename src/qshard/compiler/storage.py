@@ -39,9 +39,13 @@ _DILUTE = 0.22
 
 def sector_of(problem: Problem, circuit: LoweredCircuit, qubits: int) -> Sector | None:
     """The one that suits the problem's operators best, if the circuit conserves any count."""
+    return find_sector(circuit, qubits, measured_flips(problem), spin_up_of(problem))
+
+
+def spin_up_of(problem: Problem) -> int | None:
+    """Return the qubits that must be a sector's rows, if density matrices are measured."""
     order = problem.density_matrices
-    spin_up = mask_of(qubit_map(circuit.qubits // 2, order)[0].tolist()) if order else None
-    return find_sector(circuit, qubits, measured_flips(problem), spin_up)
+    return mask_of(qubit_map(problem.circuit.qubits // 2, order)[0].tolist()) if order else None
 
 
 def measured_flips(problem: Problem) -> Ints:

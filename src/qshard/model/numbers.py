@@ -121,8 +121,8 @@ def _with_names_as_keys(values: Mapping[Any, Any]) -> dict[str, Any]:
 def number_array(values: Any, what: str) -> Floats | Complexes:
     """An array in double precision, complex only if an entry has an imaginary part."""
     try:
-        array = np.asarray(values)
-    except (TypeError, ValueError) as error:
+        array = np.asarray(values.detach() if hasattr(values, "detach") else values)  # As torch's.
+    except (TypeError, ValueError, RuntimeError) as error:
         raise InputError(f"{what} must be an array of numbers: {error}") from None
     if np.ma.is_masked(values):
         raise InputError(f"some of {what} are masked, so they have no value")

@@ -4,7 +4,7 @@ import numpy as np
 
 from qshard.api.connection import Connection
 from qshard.api.evolution import Evolution, evolution_of
-from qshard.api.response_results import GreensFunction, Poles, Spectrum, result_of
+from qshard.api.response_results import GreensFunction, Poles, Spectrum, merged, result_of
 from qshard.arrays import Floats
 from qshard.cluster.client.client import RunSnapshot
 from qshard.procedures import evolution, response
@@ -37,6 +37,8 @@ def _series(found: Evolution) -> dict[str, str]:
             "imaginary": overlaps.imag,
         },
     }
+    if np.isnan(found.energies).any():
+        del charts["Energy"]
     charts |= {
         f"Observable {name}": {name: own} for name, own in [*found.values.items()][:_MOST_CHARTS]
     }
@@ -51,17 +53,19 @@ def _spectra(found: Spectrum | GreensFunction) -> dict[str, str]:
         total: Poles = found
         charts = {f"Spectrum of {name}": {name: own} for name, own in found.parts.items()}
     else:
-        total = found.trace
+        total = merged(found.recurrences)
+        terms = ("removal", found.removal), ("addition", found.addition)
         charts = {
-            f"Spectral function of orbital {k}": {"removal": found.removal[k], "addition": own}
-            for k, own in found.addition.items()
+            f"Spectral function of orbital {k}": {name: own[k] for name, own in terms if k in own}
+            for k in found.addition | found.removal
         }
     if not len(total.poles):
         return {}
     strong = total.poles[total.weights >= _SHOWN_SHARE * total.weights.max()]
     width = (np.ptp(strong) or abs(strong[0]) or 1.0) / _WIDTHS_ACROSS
     points = np.linspace(strong[0] - 10 * width, strong[-1] + 10 * width, _POINTS)
-    charts = ({"Sum of all": {"sum": total}} if len(charts) > 1 else {}) | charts
+    if len(charts) > 1 and not found.unreached:
+        charts = {"Sum of all": {"sum": total}} | charts
     across = f"energy above the state's, with a half width of {width:.2g}"
     return {
         title: curves_chart(

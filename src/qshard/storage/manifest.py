@@ -223,8 +223,15 @@ def first_entry(spec: RunSpec) -> RunEntry:
 
 
 def params_of(entry: RunEntry) -> Floats:
-    """Find the parameters of the run's result so far."""
-    return entry.manifest.result.params if entry.manifest else entry.spec.initial_params
+    """Find the parameters of the run's result so far. One that `lacks_a_point` has none."""
+    if entry.manifest:
+        return entry.manifest.result.params
+    return entry.spec.initial_params[: 0 if lacks_a_point(entry) else None]
+
+
+def lacks_a_point(entry: RunEntry) -> bool:
+    """Tell whether the program that owns a run's optimizer has had no point evaluated yet."""
+    return entry.spec.kind == "client" and not entry.manifest
 
 
 def shape_of(entry: RunEntry | None) -> Shape | None:

@@ -32,6 +32,7 @@ from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.molecular.relaxing import relaxing_phases
 from qshard.compiler.sector.paulis import plan_paulis
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
+from qshard.compiler.storage import spin_up_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import echelon_form, union
@@ -124,6 +125,8 @@ def with_sector_phases(
         if after := sign_passes(exchanged, shape, entry):
             analysis[f"basis {number} undone"] = Phase("gates", after)
     if spins := problem.density_matrices:
+        rows = shape.sector.row_axes & ((1 << problem.circuit.qubits) - 1)
+        assert rows == spin_up_of(problem), "the sector's sides are not the spins"
         passes = plan_density(problem.circuit.qubits // 2, shape, gates.last_global_mask)
         analysis["density"] = Phase("density", passes, spin_order=spins)
     plan = replace(
