@@ -49,6 +49,23 @@ def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(
     assert fresh == used and len(set(fresh)) == 3
 
 
+@pytest.mark.parametrize(
+    "name", ["wide rotation", "rotated vector", "small irrep", "complex sector", "rotated sector"]
+)
+def test_a_rehearsal_does_not_depend_on_which_ranks_share_a_machine(name, tmp_path, monkeypatch):
+    allow_tiny_pieces(monkeypatch)
+    _, plan, params = planned(name)
+    program, step = Program(plan, place(plan, 4)), steps(None, params)[0]
+
+    def rehearse(mesh):
+        worker = Worker(program, mesh, 1, tmp_path)
+        worker.handle(step)
+        return worker.rehearse(params)
+
+    groupings = [1, 1, 1, 1], [2, 1, 1], [1, 2, 1], [1, 1, 2], [2, 2], [3, 1], [1, 3], [4]
+    assert len({tuple(run_on_mesh(rehearse, machines)) for machines in groupings}) == 1
+
+
 def rehearsed_passes(plan, folder):
     program, passes = Program(plan, place(plan, 2)), []
 

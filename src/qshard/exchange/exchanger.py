@@ -68,9 +68,7 @@ class Exchanger:
         self.windows: dict[int, Window] = {}
         """By the number of peers."""
         self.survey = LinkSurvey()
-        self.schedules: TableCache[RemapSchedule] = TableCache(
-            _MOST_SCHEDULE_BYTES, lambda schedule: schedule.nbytes
-        )
+        self.schedules = _no_schedules()
 
     @property
     def choices(self) -> JointChoices:
@@ -88,10 +86,16 @@ class Exchanger:
 
     @contextmanager
     def with_made_up_peers(self) -> Iterator[MadeUpPeers]:
-        """Use no network for a while. Ranks that share memory still exchange their rows."""
-        tcp, self.tcp, self._made_up = self.tcp, None, MadeUpPeers()
+        """Reach no other rank for a while, not even one that shares this machine."""
+        real = self.tcp, self.schedules  # Those hold the addresses of ranks that share memory.
+        self.tcp, self.schedules, self._made_up = None, _no_schedules(), MadeUpPeers()
         yield self._made_up
-        self.tcp, self._made_up = tcp, None
+        (self.tcp, self.schedules), self._made_up = real, None
+
+    @property
+    def shares_memory(self) -> bool:
+        """Whether it reaches some other rank without the network."""
+        return not self._made_up and np.count_nonzero(self.shared.slots >= 0) > 1
 
     def run(self, exchange: Exchange, team: Team | None = None) -> None:
         """Peers on this machine and on others are served at the same time."""
@@ -157,14 +161,15 @@ class Exchanger:
         self, exchange: Exchange, team: Team | None, *, may_block: bool
     ) -> Callable[[], None]:
         self.spec[chunks.MASK :] = exchange.mask, exchange.flip, exchange.significant
+        if self._made_up:
+            assert team, "made-up peers take no part in collectives"
+            self._made_up.trade(exchange, self.spec, team)
+            return self.monitor.raise_failure
         near, futures = exchange, []
-        if self.tcp or self._made_up:
+        if self.tcp:
             is_near = self.shared.slots[exchange.jobs[:, 0]] >= 0
             far, near = (exchange._replace(jobs=exchange.jobs[at]) for at in (~is_near, is_near))
-            if self._made_up:
-                assert team, "made-up peers take no part in collectives"
-                self._made_up.trade(far, self.spec, team)
-            elif self.tcp and len(far.jobs):
+            if len(far.jobs):
                 slow, may_block = self.survey.slow_peers, may_block and not len(near.jobs)
                 futures = self.tcp.start(far, self.spec, slow, may_block=may_block)
         if len(near.jobs):
@@ -196,3 +201,7 @@ class Exchanger:
             Exchange(jobs, block, block, _CONSECUTIVE, most_peers=1, volume_rows=0, significant=-1)
         )
         return buffer.tobytes()
+
+
+def _no_schedules() -> TableCache[RemapSchedule]:
+    return TableCache(_MOST_SCHEDULE_BYTES, lambda schedule: schedule.nbytes)

@@ -1,4 +1,4 @@
-"""A stand-in for the ranks of other machines, with which a rehearsal exchanges its rows."""
+"""A stand-in for all other ranks, with which a rehearsal exchanges its rows."""
 
 import numpy as np
 

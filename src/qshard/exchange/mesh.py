@@ -181,8 +181,7 @@ class Mesh:
         call on the mesh but this one. If it `may_block`, this thread serves links too, which is
         quicker for a caller that has nothing else to do.
         """
-        is_shared = np.count_nonzero(self.exchanger.shared.slots >= 0) > 1
-        arena = self._arena if is_shared else None
+        arena = self._arena if self.exchanger.shares_memory else None
         return start_remap(
             self.exchanger,
             arena,

@@ -2,16 +2,17 @@
 
 Its ranks run their part of a step's sweeps on made-up amplitudes, with the remaps and the digest.
 A search for eigenstates only applies H, and a simulation runs one remap and a pass of each kind.
-Two machines that hold the same ranks in turn must get the same bits.
+Two machines that hold a rank in turn must get the same bits, whichever other ranks they hold.
 """
 
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 import numpy as np
 
 from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats, Ints
-from qshard.exchange.made_up_peers import make_up
+from qshard.exchange.made_up_peers import MadeUpPeers, make_up
 from qshard.faults import fault_context, memory_fault_point
 from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.state.sums import clear
@@ -20,7 +21,7 @@ from qshard.numerics.exact import to_floats
 from qshard.optimizers.method import alone
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.passes.row import single_passes
-from qshard.placement.schedule.phases import one_by_one
+from qshard.placement.schedule.phases import PhaseScheduler, one_by_one
 from qshard.placement.schedule.tasks import WorkSchedule
 from qshard.rank.algebra.grids import rest
 from qshard.rank.algebra.trips import LAM, PSI, VectorTrip
@@ -30,7 +31,7 @@ from qshard.rank.trial_stage import kinds_in, trial_stage
 
 
 def rehearse(state: LocalState, params: Floats) -> int:
-    """Hash the result. All ranks of a machine must do so at once, and lose their vectors."""
+    """Hash the result. The rank loses its vectors."""
     fault_context(phase="rehearsal")
     plan, work = state.program.plan, state.work
     has_lam = plan.rests or "backward" in plan.phases
@@ -39,7 +40,7 @@ def rehearse(state: LocalState, params: Floats) -> int:
     state.begin(params, has_lam)
     state.finish_tables(lambda own: [own])
     sweeps, hashes = list(_sweeps(state)), []
-    with state.replay.suspended(), state.mesh.exchanger.with_made_up_peers() as peers:
+    with state.replay.suspended(), _apart(state) as peers:
         state.reset()
         start: tuple[Floats | Ints, ...] = state.start_of("forward")
         make_up(work.psi)
@@ -47,12 +48,10 @@ def rehearse(state: LocalState, params: Floats) -> int:
             state.scan(clear, lam)
         if plan.rests and not plan.loss:
             start = (_rehearse_trip(state),)
-        work.is_rehearsal = True
         for phase, schedule in sweeps:
             state.executor.run(schedule, phase)
             if schedule.tasks:  # The adjoint undoes the circuit, and might undo its mistakes too.
                 hashes.append(hash_of([*vectors, work.checksum]))
-        work.is_rehearsal = False
         state.forget_copies()
         memory_fault_point("handover.rehearsed", work.psi)
         digests = state.digest_sums()
@@ -68,21 +67,35 @@ def rehearse(state: LocalState, params: Floats) -> int:
     return hash_of([*found, np.array([_flushes_subnormals()])])
 
 
+@contextmanager
+def _apart(state: LocalState) -> Iterator[MadeUpPeers]:
+    """Have the rank work as if it were alone on its machine, and make all others up."""
+    work, overlaps = state.work, state.work.overlaps
+    work.is_rehearsal, work.overlaps = True, state.mesh.ranks > 1
+    with state.mesh.exchanger.with_made_up_peers() as peers:
+        yield peers
+    work.is_rehearsal, work.overlaps = False, overlaps
+
+
 def _sweeps(state: LocalState) -> Iterator[tuple[str, WorkSchedule[Action]]]:
     """Yield the phases that are rehearsed, in order, each with its schedule."""
     plan, placed = state.program.plan, state.program.placement.phases
+    scheduler = PhaseScheduler(plan, state.ownership, costs=state.program.placement.costs)
     if plan.rests and not plan.loss:
-        yield "hamiltonian", state.schedule("hamiltonian")
+        yield "hamiltonian", scheduler.schedule("hamiltonian", placed["hamiltonian"])
         return
     if "hamiltonian" not in plan.phases:
         yield "forward", one_by_one(_sample_of(plan.phases["forward"], placed["forward"].actions))
         return
     for phase in "forward", "basis":
-        yield phase, state.schedule(phase)
+        yield phase, scheduler.schedule(phase, placed[phase])
     yield "singles", one_by_one(state.moves_of("singles"))
-    yield "hamiltonian", state.schedule("hamiltonian", plan.before_adjoint)
+    yield (
+        "hamiltonian",
+        scheduler.schedule("hamiltonian", placed["hamiltonian"], plan.before_adjoint),
+    )
     if "backward" in plan.phases:
-        yield "backward", state.schedule("backward")
+        yield "backward", scheduler.schedule("backward", placed["backward"])
 
 
 def _sample_of(phase: Phase, actions: Sequence[Action]) -> list[Action]:
