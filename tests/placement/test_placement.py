@@ -58,6 +58,7 @@ def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
 def test_excursions_that_the_overflow_leads_send_no_more_and_can_stop(seed):
     rng, shape = np.random.default_rng(seed), Shape(30, bool(seed % 2), 0)
     passes = list(random_passes(rng, shape, 20, 17))
+    passes.append(ClearPass(tile=shape.imaginary_mask, lowest=(30,) * (not shape.real)))  # as gates
     phase = Phase("gates", tuple(passes), stops=(1, 7, 8, 15))
     plan = replace(plan_of(shape, passes), phases={"forward": phase})
     *_, together, led, by_home = placements(plan, ownerships(plan, int(rng.choice([3, 7, 15]))))

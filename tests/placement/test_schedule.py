@@ -12,11 +12,13 @@ from qshard.placement.costs import Costs
 from qshard.placement.moves import PassRange, Remap, Shuffle
 from qshard.placement.placement import place
 from qshard.placement.schedule import phases
+from qshard.placement.schedule.checking import check
+from qshard.placement.schedule.memory import Footprint, Links, Shards, lam, vectors
 from qshard.placement.schedule.phases import LEAST_PIECE_BYTES, LEAST_TRANSFER_BYTES
 from qshard.placement.schedule.prices import waiting_nanoseconds
 from qshard.placement.schedule.queues import schedule
 from qshard.placement.schedule.rounds import in_rounds
-from qshard.placement.schedule.tasks import Buffer, SendPiece, Task, Wait
+from qshard.placement.schedule.tasks import SendPiece, Task, Wait
 from qshard.placement.streaming import Results
 from qshard.state.layout import bits_of, mask_of
 from tests.compiler.pinned import excitations
@@ -32,15 +34,16 @@ def plan_of(qubits, ranks):
     return make_plan(Problem(circuit, hamiltonian), ranks)
 
 
-PSI, LAM, COPY = map(Buffer, ["psi", "lam", "copy"])
+PSI, LAM, COPY = Shards("psi", "home"), Shards("lam", "home"), Shards("psi", "overflow")
 
 
 def work(nanoseconds, bits=(), writes=(PSI,), reads=()):
-    return Task("work", writes, reads, nanoseconds, free=mask_of(bits), depth=4)
+    return Task("work", Footprint(writes, reads), nanoseconds, free=mask_of(bits), depth=4)
 
 
-def exchange(nanoseconds, bits=range(6), writes=(PSI,), depth=4, **options):
-    return Task("exchange", writes, (), 0.0, nanoseconds, mask_of(bits), depth, **options)
+def exchange(nanoseconds, bits=range(6), writes=(PSI,), depth=4, swaps=(), **options):
+    footprint = Footprint(writes, swaps=swaps)
+    return Task("exchange", footprint, 0.0, nanoseconds, mask_of(bits), depth, **options)
 
 
 def duration(found, slowness=1):
@@ -71,8 +74,9 @@ def check_every_double(found):
         else:
             ends[covered] = moment
     assert not travelling and (shares == 1).all()
-    for at, task in enumerate(found.tasks):
-        for other, earlier in enumerate(found.tasks[:at]):
+    footprints = [task.footprint for task in found.tasks]
+    for at, task in enumerate(footprints):
+        for other, earlier in enumerate(footprints[:at]):
             shared = {*task.writes} & {*earlier.writes, *earlier.reads}
             shared |= {*task.reads} & {*earlier.writes}
             if any(not buffer.is_sliced for buffer in shared):
@@ -81,10 +85,13 @@ def check_every_double(found):
                 assert (ends[other] < begins[at]).all()
 
 
-def on_its_shards(task):
+def on_its_shards(task, phase):
     """Name the buffers by the action alone, since the scheduler may have named too few."""
-    scopes = ["home", "overflow"] if task.action.scope == "all" else [task.action.scope]
-    return replace(task, writes=tuple(map(Buffer, scopes)), reads=())
+    scope, action = task.action.scope, task.action
+    passes = phase.passes[action.start : action.stop] if isinstance(action, PassRange) else ()
+    only_clears = passes and all(own.only_clears_lam for own in passes)
+    count = phase.vectors if passes else action.vectors
+    return replace(task, footprint=Footprint(lam(scope) if only_clears else vectors(count, scope)))
 
 
 def touched_by(action, phase):
@@ -121,7 +128,8 @@ def test_all_work_is_done_once_and_in_order(qubits, planned, ranks):
         found = schedule_of(plan, placement, name, may_pause=True)
         assert [*one_by_one(found.actions)] == [*one_by_one(placed.in_order())]
         check_every_double(found)
-        check_every_double(replace(found, tasks=[*map(on_its_shards, found.tasks)]))
+        tasks = [on_its_shards(task, plan.phases[name]) for task in found.tasks]
+        check_every_double(replace(found, tasks=tasks))
         for at, (fixed, _), *_ in (k for k in found.instructions if not isinstance(k, Wait)):
             assert not fixed & touched_by(found.tasks[at].action, plan.phases[name])
 
@@ -189,14 +197,14 @@ def test_ranks_that_may_pause_get_short_runs_of_passes():
 @pytest.mark.parametrize("seed", range(60))
 def test_any_tasks_on_any_buffers_keep_their_order_and_take_no_longer_than_in_turn(seed):
     rng, tasks = np.random.default_rng(seed), []
-    buffers = [PSI, LAM, COPY, Buffer("links", is_sliced=False)]
+    buffers = [PSI, LAM, COPY, Links()]
     for _ in range(12):
         first, second, third = (buffers[at] for at in rng.permutation(4)[:3])
         bits = rng.permutation(7)[: rng.integers(8)].tolist()
         task = (exchange if rng.random() < 0.4 else work)(rng.uniform(), bits)
         writes, reads = (first, second)[: rng.integers(1, 3)], (third,)[: rng.integers(2)]
-        tasks.append(replace(task, writes=writes, reads=reads, depth=int(rng.integers(5))))
-    found = schedule(tasks)
+        tasks.append(replace(task, footprint=Footprint(writes, reads), depth=int(rng.integers(5))))
+    check(found := schedule(tasks))
     check_every_double(found)
     for at, (fixed, _), *_ in (k for k in found.instructions if not isinstance(k, Wait)):
         assert not fixed & ~tasks[at].free

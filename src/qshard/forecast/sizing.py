@@ -127,16 +127,23 @@ def _plan_for_any_network(planner: Planner, machines: Machines, threads: int | N
 def _with_pair_products(plans: list[Plan]) -> list[Plan]:
     """The gates of the plans for more ranks, with the last one's H psi if that suits any layout.
 
-    In a dilute sector it computes far less than a tour, and only sends more.
+    In a dilute sector it computes far less than a tour, and only sends more. Both plans must apply
+    all of H to the circuit's own state, and nothing else may depend on how they do so.
     """
-    operator = plans[-1].phases.get("hamiltonian")
+    *others, last = plans
+    operator = last.phases.get("hamiltonian")
     if operator is None or any(each.tile | each.global_axes for each in operator.passes):
         return []
     return [
-        replace(each, phases=each.phases | {"hamiltonian": operator})
-        for each in plans[:-1]
-        if each.shape.sector and each.shape.sector == plans[-1].shape.sector
-        if not each.skips_terms
+        replace(
+            each,
+            phases=each.phases | {"hamiltonian": operator},
+            cleanup=last.cleanup,
+            drift=last.drift,
+        )
+        for each in others
+        if each.shape.sector and each.shape.sector == last.shape.sector
+        if not any(own.skips_terms or own.shape.is_even for own in (each, last))
     ]
 
 

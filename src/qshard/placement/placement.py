@@ -32,8 +32,8 @@ from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
-from qshard.placement.walk import PlacedPhase, full_walk
-from qshard.state.layout import MIN_SHARD_QUBITS, Layout
+from qshard.placement.walk import PlacedPhase, full_walk, local_afterwards
+from qshard.state.layout import MIN_SHARD_QUBITS, Layout, mask_of
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.state.sector_format import SectorFormat
 
@@ -300,7 +300,8 @@ def _guides(
     That is the forward sweep's for the adjoint, and the `start` for the end of a sector's tour.
     """
     if name == "hamiltonian" and plan.shape.sector:
-        home, passes = plan.phases["forward"].passes[-1], plan.phases[name].passes
+        passes = plan.phases[name].passes
+        home = (plan.phases["forward"].passes or passes[:1])[-1]
         last_stop = takewhile(lambda own: not home.global_axes & ~own.global_axes, passes[::-1])
         count = sum(1 for own in last_stop if own.transposed == home.transposed)
         return [None] * (len(passes) - count) + [start] * count
@@ -325,6 +326,8 @@ def _place(
     """The lowest `inner_bits` global bits lie inside a rank or machine, and are cheap to change.
 
     The layouts are chosen for the `leader`. Unless that is all shards, there are excursions.
+    None if the inner bits find no room, or if a phase would end with an axis among them that ranks
+    need inside each shard.
     """
     plan, start_layout = plan.on(ownership), plan.start_layout
     phases: dict[str, PlacedPhase] = {}
@@ -339,10 +342,11 @@ def _place(
         if leader == "home" and all(allows_excursions(plan.phases[name]) for name in chain):
             walked = ownership.of_home_groups
         walked_bits = inner_bits - (walked.shard_bits - ownership.shard_bits)
+        is_read_first = not phases and not plan.phases[chain[0]].passes
         walk = (
             SectorWalk(plan.shape, ownership.sector, passes, layout)
             if ownership.sector
-            else full_walk(plan.shape, walked, walked_bits, passes, layout)
+            else full_walk(plan.shape, walked, walked_bits, passes, layout, is_read_first)
         )
         if walk is None:
             return None
@@ -354,6 +358,9 @@ def _place(
             # On a finer split, the start's further global bits may be those that a stop needs.
             is_guided &= name != "hamiltonian" or ownership.global_bits <= plan.shape.global_bits
             placed = walk.through(phase, _guides(plan, phases, name, before) if is_guided else ())
+            if mask_of(walk.layout[ownership.shard_bits :]) & local_afterwards(plan, name):
+                assert walked is not ownership, f"the phase {name} ends in a useless layout"
+                return None
             phases[name] = with_shares(plan, name, placed)
             if phase.lent_stops:  # Its pass takes the shards wherever they are.
                 *before_it, run = phases[name].actions

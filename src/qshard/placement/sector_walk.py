@@ -114,9 +114,21 @@ class SectorWalk(LayoutWalk):
         """Go to the layout's global axes and order of columns. Ranks then reorder the rows."""
         top, anywhere = layout[self._shard_bits :], Pass(tile=0)
         self._next_tops[self._passes_done :] = [top]
-        while (detour := self._detour(top)) != top:
+        way = self._way_to(top)
+        for detour in (own for own in way if own != top):
             yield from self._moves_to(detour, anywhere, vectors)
+        if top not in way and self.layout[self._shard_bits :] != top:
+            yield from self._order_global_rows(layout, vectors)
         yield from self._moves_to(top, Pass(tile=0, lowest=layout[: self._column_bits]), vectors)
+
+    def _order_global_rows(self, layout: Layout, vectors: int) -> Iterator[Remap | Shuffle]:
+        """With no local row to pass through, rows change places only while they are columns."""
+        assert self._format.spin_swaps
+        swap, columns = SpinSwap(self._format.spin_swaps, vectors), self._column_bits
+        transposed = swap.layout_after(self.layout)
+        ordered = swap.layout_after(layout)[:columns] + transposed[columns:]
+        yield from (swap, Shuffle(transposed, ordered, vectors), swap)
+        self.layout = swap.layout_after(ordered)
 
     def _may_swap(self, one: int, other: int) -> bool:
         rows = self._shape.sides[1].axes

@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.numerics.gf2 import union
 from qshard.placement.global_sets import Top, choose_global_sets
 from qshard.placement.moves import (
     Action,
@@ -74,6 +75,19 @@ def runs_in_a_step(plan: Plan, phases: Mapping[str, PlacedPhase], name: str) -> 
     return plan.runs_of(name) + is_repeated
 
 
+def local_afterwards(plan: Plan, name: str) -> int:
+    """Return the axes that ranks need inside each shard once a phase has ended.
+
+    A pass needs its tile only while it runs, and a home group of shards will do for that. What
+    reads a state between phases takes it shard by shard.
+    """
+    passes = plan.phases[name].passes
+    if name in plan.analysis and all(own.only_clears_lam for own in passes):
+        return union(own.tile for own in passes)  # It is there only to bring them in.
+    is_read = name == "forward" or (plan.rests and name == "basis")
+    return plan.shape.imaginary_mask if is_read else 0
+
+
 class LayoutWalk:
     """Goes once through a chain of phases, from `layout`.
 
@@ -134,10 +148,14 @@ class LayoutWalk:
         return True
 
     def _way_to(self, top: Top) -> list[Top]:
-        trial, tops = copy.copy(self), []
-        while trial.layout[self._shard_bits :] != top:
-            tops.append(trial._detour(top))
-            list(trial._remap(tops[-1], 1, ()))
+        """List the global axes to go through. A side with no local axis keeps their order."""
+        trial, tops = copy.copy(self), list[Top]()
+        while (now := trial.layout[self._shard_bits :]) != top:
+            if (detour := trial._detour(top)) == now:
+                break
+            assert detour not in tops, "the remaps go round in a circle"
+            tops.append(detour)
+            list(trial._remap(detour, 1, ()))
         return tops
 
     def _detour(self, top: Top) -> Top:
@@ -199,10 +217,12 @@ def full_walk(
     inner_bits: int,
     passes: Sequence[Pass],
     layout: Layout | None,
+    is_read_first: bool = False,
 ) -> LayoutWalk | None:
     """Begin a walk on the full vector, from `layout` or the best one.
 
-    None if the inner bits find no room.
+    None if the inner bits find no room. If the state `is_read_first`, before any of the passes, the
+    best layout has a local imaginary axis.
     """
     needs = [member.needed_axes(shape) for member in passes] or [shape.imaginary_mask]
     start = None if layout is None else layout[ownership.shard_bits :]
@@ -213,6 +233,9 @@ def full_walk(
         return None
     if layout is None:
         top = targets[0][-1]
+        if is_read_first and mask_of(top) & shape.imaginary_mask:
+            first = full_walk(shape, ownership, inner_bits, (), None)
+            return first and full_walk(shape, ownership, inner_bits, passes, first.layout)
         lowest = passes[0].lowest if passes else ()
         middle = members_of(((1 << shape.axes) - 1) & ~mask_of(top + lowest))
         layout = lowest + middle + top

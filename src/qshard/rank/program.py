@@ -129,9 +129,9 @@ class Program:
         bounds = {run.start, run.stop, *inside, *(each.index + 1 for each in own)}
         for start, stop in pairwise(sorted(bounds)):
             shape = self.plan.shape.oriented(phase.passes[start].transposed)
-            is_adjoint = phase.kind == "adjoint"
+            is_adjoint, is_operator = phase.kind == "adjoint", phase.kind == "operator"
             binding = Binding(
-                layouts[start], shape, ownership, is_adjoint, run.loan, start in inside
+                layouts[start], shape, ownership, is_adjoint, run.loan, start in inside, is_operator
             )
             sweep = self._bind(phase, phase.passes[start:stop], binding)
             if stop in after:

@@ -19,7 +19,7 @@ from qshard.numerics.gf2 import units
 from qshard.rank.collecting import add_everywhere
 from qshard.rank.queries import Reduced
 from qshard.rank.state import LocalState
-from qshard.state.layout import members_of
+from qshard.state.layout import bits_of, members_of
 
 _FIRST_BITS, _DIGIT_BITS, _DIGITS = 25, 19, 3
 _MOST_SHORT_DOUBLES = 1 << 30
@@ -54,6 +54,7 @@ def reduced_band(state: LocalState, chosen: int, query: Reduced) -> Floats:
     Bit k of its indices is the kth lowest qubit. It is not divided by the norm.
     """
     shape, size = state.program.plan.shape, 1 << chosen.bit_count()
+    assert not bits_of(chosen | shape.imaginary_mask, state.layout) >> state.ownership.shard_bits
     band = range(size)[query.first : query.stop]
     sums = _Sums(_DIGITS + (shape.stored_doubles > _MOST_SHORT_DOUBLES), len(band), size)
     blocks = state.keep("places of amplitudes", [*_blocks(state, chosen | shape.imaginary_mask)])

@@ -53,7 +53,7 @@ def run_trial_stage(state: LocalState) -> float:
     state.reset()
     seed = state.whole_digest() ^ hash_of([state.work.angles + 0.0])
     state.layout = [state.layout, *state.program.layouts_after["forward"]][stage.start]
-    _make_up(state, seed >> 1, forward.passes[stage.start].reached)
+    _make_up(state, seed >> 1, forward.passes[stage.start].reached if stage else ())
     norm = state.adopt().norm
     run_forward_between(state, stage.start, stage.stop)
     return norm

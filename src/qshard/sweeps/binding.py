@@ -20,6 +20,7 @@ class Binding(NamedTuple):
     loan: Loan | None = None
     rounds_inside: bool = False
     """Whether its one pass rounds what it sends to the grids."""
+    is_operator: bool = True
 
     @property
     def shard_bits(self) -> int:

@@ -9,17 +9,17 @@ from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 
 class ClearSweep:
-    """The sweep of a `ClearPass`."""
+    """The sweep of a `ClearPass`. Among gates it only asks for a layout, and does nothing."""
 
     scratch_doubles = 0
     length = 1
 
     def __init__(self, each: ClearPass, binding: Binding) -> None:
-        """Build nothing, since clearing needs no tables."""
+        self._clears = binding.is_operator
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        """Until now lam was not in use, so the first slice can clear it for all."""
-        if work.lam is not None and part.value == 0:
+        assert part == WHOLE
+        if work.lam is not None and self._clears:
             work.team.run(clear, work.lam, threads=1 + (len(work.lam) >> 19))
 
     def refilled(self, integrals: SpinIntegrals) -> Sweep:

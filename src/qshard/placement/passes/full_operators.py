@@ -12,7 +12,6 @@ from qshard.arithmetic.operator_passes import (
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.full_gates import paired_trip, sent_to_partner, tile_bits
 from qshard.placement.passes.row import (
-    ALL_BITS,
     Row,
     Site,
     never_sliced,
@@ -23,11 +22,6 @@ from qshard.placement.passes.row import (
 
 HOP_EXCITATIONS = 4
 """A hop of an electron pass takes as long as so many doubles."""
-
-
-def _bits_of_clearing(each: ClearPass, site: Site) -> int:
-    """The first slice of a full vector clears lam for all."""
-    return ALL_BITS if site.ownership.sector else 0
 
 
 def _frame_work(each: FramePass, site: Site) -> WorkCounts:
@@ -52,7 +46,7 @@ ROWS: list[Row[Any]] = [
         work=one_trip,
         sent=sends_nothing,
         scratch_doubles=usual_scratch,
-        coupled_bits=_bits_of_clearing,
+        coupled_bits=never_sliced,
         kernels=(),
     ),
     Row(

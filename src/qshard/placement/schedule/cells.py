@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from qshard.placement.schedule.cuts import Cut, cuts_of
-from qshard.placement.schedule.tasks import Buffer, Task
+from qshard.placement.schedule.memory import Memory, overlap
+from qshard.placement.schedule.tasks import Task
 from qshard.state.layout import mask_of, members_of
 from qshard.state.slices import Piece
 
@@ -59,22 +60,25 @@ def piece_of(cells: list[Cell]) -> Piece:
 
 def _dependencies(tasks: Sequence[Task[Any]]) -> Iterator[dict[int, bool]]:
     """Yield for each task those that it follows, each with whether it may do so slice by slice."""
-    writers, readers = defaultdict[Buffer, list[int]](list), defaultdict[Buffer, list[int]](list)
+    every = {own for task in tasks for own in task.footprint.reads + task.footprint.writes}
+    overlapping = {one: [other for other in every if overlap(one, other)] for one in every}
+    writers, readers = defaultdict[Memory, list[int]](list), defaultdict[Memory, list[int]](list)
     for at, task in enumerate(tasks):
-        earlier: dict[int, bool] = {}
-        for buffer in task.reads + task.writes:
-            for other in writers[buffer] + (readers[buffer] if buffer in task.writes else []):
-                earlier[other] = earlier.get(other, True) and buffer.is_sliced
-        for buffer in task.reads:
-            readers[buffer].append(at)
-        for buffer in task.writes:
-            writers[buffer], readers[buffer] = [at], []
-        yield earlier
+        reads, writes, earlier = task.footprint.reads, task.footprint.writes, dict[int, bool]()
+        for own in reads + writes:
+            for memory in overlapping[own]:
+                for other in writers[memory] + (readers[memory] if own in writes else []):
+                    earlier[other] = earlier.get(other, True) and own.is_sliced and memory.is_sliced
+        for own in reads:
+            readers[own].append(at)
+        for own in writes:
+            writers[own], readers[own] = [at], []
+        yield dict(sorted(earlier.items()))
 
 
 def _sent(at: int, task: Task[Any], cut: Cut) -> Iterator[Cell]:
     bits = {*cut.before, *cut.after}
-    swaps = [1 << low | 1 << high for low, high in task.swaps if bits & {low, high}]
+    swaps = [1 << low | 1 << high for low, high in task.footprint.swaps if bits & {low, high}]
     for value in _values(fixed := mask_of(bits) | sum(swaps)):
         pair = value, value ^ sum(both for both in swaps if (value & both).bit_count() == 1)
         if pair[0] <= pair[1]:

@@ -51,7 +51,7 @@ def cuts_of(tasks: Sequence[Task[Any]]) -> list[Cut]:
 
 
 def _work_beside(tasks: Sequence[Task[Any]], exchange: int, way: Iterable[int]) -> list[int]:
-    """List the tasks that use the exchange's buffer, as far as the next exchange that does."""
-    buffer = tasks[exchange].writes[0]
-    users = (at for at in way if buffer in tasks[at].writes + tasks[at].reads)
+    """List the tasks that use the exchange's memory, as far as the next exchange that does."""
+    memory = tasks[exchange].footprint.writes[0]
+    users = (at for at in way if memory in tasks[at].footprint.writes + tasks[at].footprint.reads)
     return list(takewhile(lambda at: not tasks[at].is_exchange, users))

@@ -19,17 +19,19 @@ from qshard.placement.moves import (
     Reduce,
     Remap,
     Restore,
-    Scope,
     Shuffle,
     SpinSwap,
 )
 from qshard.placement.passes.row import Site, single_passes
 from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
+from qshard.placement.schedule.checking import check
 from qshard.placement.schedule.cuts import cuts_of
+from qshard.placement.schedule.footprints import footprint_of
+from qshard.placement.schedule.memory import Footprint, Links, psi
 from qshard.placement.schedule.queues import schedule
 from qshard.placement.schedule.rounds import lent_tasks
-from qshard.placement.schedule.tasks import Buffer, ComputeSlice, Instruction, Task, WorkSchedule
+from qshard.placement.schedule.tasks import ComputeSlice, Instruction, Task, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.walk import PlacedPhase
 from qshard.state.layout import bits_of, mask_of
@@ -53,12 +55,6 @@ _LOWEST_SLICE_COLUMN_BIT = 8  # a run of a row then has about 50 doubles
 _LOWEST_SPIN_SWAP_BIT = 7  # smaller patches take over twice as long to transpose
 _LEAST_SENT_SHARE = 1 / 16  # zeros take time too, though they are not sent
 _MOST_SHARE_OF_A_HALF = 0.72  # two of three shards
-
-_LINKS = Buffer("links", is_sliced=False)
-"""Ranks number their exchanges as they start them, so only one thread may start any. Remaps read
-this, and direct passes write it, since they start theirs on another thread."""
-_REDUCED = Buffer("reduced", is_sliced=False)
-"""psi is whole again before it is next reduced, so that ranks can pause in between."""
 
 
 class PhaseScheduler:
@@ -88,12 +84,12 @@ class PhaseScheduler:
         phase, actions = self._plan.phases[name], placed.in_order(part)
         has_links = len(set(self._machines)) > 1
         if not (has_links or (may_pause and self._doubles >= FEWEST_DOUBLES)):
-            return _with_safe_pauses(one_by_one(actions))
+            return _finished([Task(own, footprint_of(own, phase)) for own in actions])
         tasks = list(self._tasks(self._hops.split(actions) if has_links else actions, phase))
         if not in_pieces:
-            tasks = [replace(task, depth=0) for task in tasks]
+            tasks = list(map(_whole, tasks))
         most = 1e9 * LEAST_CORE_S / self._doubles if may_pause else math.inf
-        return _with_safe_pauses(schedule(_joined(tasks, most)))
+        return _finished(_joined(tasks, most))
 
     @cached_property
     def workload(self) -> Workload:
@@ -121,19 +117,14 @@ class PhaseScheduler:
         self, action: Remap | Shuffle | PassRange, phase: Phase, touched: int, depth: int
     ) -> Task[Action]:
         """Make a task for the cores. Overflow shards are too small a part to be worth cutting."""
-        vectors = phase.vectors if isinstance(action, PassRange) else action.vectors
-        writes = _buffers(("psi", "lam")[:vectors], action.scope)
         nanoseconds = self.workload.nanoseconds(action, phase)
         depth = 0 if action.scope == "overflow" else min(depth, _MOST_DEPTH)
-        return Task(action, writes, (), nanoseconds, free=~touched, depth=depth)
+        return Task(action, footprint_of(action, phase), nanoseconds, free=~touched, depth=depth)
 
     def _upkeep(self, upkeep: Keep | Reduce | Restore, phase: Phase) -> Task[Action]:
         """Make a task for the cores, which any bit may cut."""
-        psi, nanoseconds = _buffers(["psi"]), self.workload.nanoseconds(upkeep, phase)
-        task: Task[Action] = Task(upkeep, psi, (), nanoseconds, free=-1, depth=_MOST_DEPTH)
-        if isinstance(upkeep, Restore):
-            return replace(task, writes=(*psi, _REDUCED))
-        return replace(task, reads=(_REDUCED,)) if isinstance(upkeep, Reduce) else task
+        nanoseconds = self.workload.nanoseconds(upkeep, phase)
+        return Task(upkeep, footprint_of(upkeep, phase), nanoseconds, free=-1, depth=_MOST_DEPTH)
 
     def _pass(self, one: PassRange, phase: Phase) -> Task[Action]:
         stored, owned, holdings = phase.passes[one.start], self._ownership, self.workload.holdings
@@ -152,13 +143,13 @@ class PhaseScheduler:
             moved = mask_of(bit for bit, axis in enumerate(move.before) if move.after[bit] != axis)
             return self._task(move, phase, moved | self._of_matrices, _MOST_DEPTH)
         swapped = mask_of(chain.from_iterable(move.swaps))
-        task = replace(self._task(move, phase, swapped, _MOST_DEPTH), reads=(_LINKS,))
+        task = self._task(move, phase, swapped, _MOST_DEPTH)
         if not self._hops.leaves_a_machine(swapped):
             return task
         share = float(self.workload.doubles_in(move.scope, move.reached).max()) / self._doubles
         pieces = self._pieces(move.vectors * max(share, _LEAST_SENT_SHARE), len(move.swaps))
         sent = move.vectors * share * (1 - 1 / (1 << len(move.swaps)))
-        task = replace(self._sent(task, sent, pieces), swaps=move.swaps)
+        task = self._sent(task, sent, pieces)
         if not (sector := self._ownership.sector):
             return task
         if not isinstance(move, SpinSwap):
@@ -178,7 +169,8 @@ class PhaseScheduler:
         halvings = (own.bit_count() + len(k.reached) for own, k in zip(flips, passes, strict=True))
         sent = phase.vectors * math.fsum(2 / (1 << count) for count in halvings)
         task = self._task(whole, phase, flipped, _MOST_DIRECT_DEPTH)
-        task = replace(task, writes=(*task.writes, _LINKS))
+        writes = *task.footprint.writes, Links()
+        task = replace(task, footprint=replace(task.footprint, writes=writes))
         # Two slices take turns on the link. More repay their start only if each pass sends enough.
         worthwhile = max(2, self._pieces(sent / len(run), 0))
         pieces = min(worthwhile, self._pieces(phase.vectors, flipped.bit_count()))
@@ -227,12 +219,20 @@ class PhaseScheduler:
 
 def one_by_one(actions: Iterable[Action]) -> WorkSchedule[Action]:
     """Return the schedule in which each action ends before the next begins."""
-    return schedule([Task(action, ()) for action in actions])
+    return schedule([Task(action, Footprint()) for action in actions])
 
 
-def _buffers(vectors: Iterable[str], scope: Scope = "all") -> tuple[Buffer, ...]:
-    scopes = ("home", "overflow") if scope == "all" else (scope,)
-    return tuple(Buffer(f"{vector}, {own}") for vector in vectors for own in scopes)
+def _whole(task: Task[Action]) -> Task[Action]:
+    """Leave a task uncut. Nor may a pass that needs only lam run while psi travels."""
+    own = task.footprint
+    if isinstance(task.action, PassRange) and not own.meets:
+        own = replace(own, reads=psi(task.action.scope))
+    return replace(task, footprint=own, depth=0)
+
+
+def _finished(tasks: list[Task[Action]]) -> WorkSchedule[Action]:
+    check(found := _with_safe_pauses(schedule(tasks)))
+    return found
 
 
 def _with_safe_pauses(found: WorkSchedule[Action]) -> WorkSchedule[Action]:
@@ -258,12 +258,13 @@ def _joined(tasks: list[Task[Action]], most_nanoseconds: float) -> list[Task[Act
     for task, cut in zip(tasks, cuts_of(tasks), strict=True):
         run, last_end, end = task.action, end, None
         if isinstance(run, PassRange) and run.scope != "home" and not task.is_exchange:
-            start, end = ((at, cut.fixed, task.writes) for at in (run.start, run.stop))
+            start, end = ((at, cut.fixed, task.footprint.writes) for at in (run.start, run.stop))
             if start == last_end and joined[-1].nanoseconds < most_nanoseconds:
                 last = joined.pop()
                 task = replace(
                     last,
                     action=replace(last.action, stop=run.stop),
+                    footprint=replace(last.footprint, layout_after=task.footprint.layout_after),
                     nanoseconds=last.nanoseconds + task.nanoseconds,
                     free=last.free & task.free,
                     depth=min(last.depth, task.depth),

@@ -9,8 +9,11 @@ from qshard.arithmetic.plan import Phase
 from qshard.placement.costs import Costs
 from qshard.placement.lending.rounds import deal_of
 from qshard.placement.moves import Action, LentRound, PassRange, RoundStage, stages_of
+from qshard.placement.schedule.checking import check
+from qshard.placement.schedule.footprints import footprint_of_stage
+from qshard.placement.schedule.memory import Footprint, RoundBuffers, Turn
 from qshard.placement.schedule.queues import schedule
-from qshard.placement.schedule.tasks import Buffer, Task, WorkSchedule
+from qshard.placement.schedule.tasks import Task, WorkSchedule
 from qshard.placement.streaming import Results
 from qshard.placement.timing import Workload
 
@@ -24,17 +27,18 @@ def in_rounds(rounds: int, buffers: int, results: Results) -> WorkSchedule[tuple
     tasks, returns = list[Task[tuple[RoundStage, int]]](), results is not Results.NONE
     is_apart = results is Results.APART and buffers > 1
     for number in range(rounds):
-        lent = Buffer(f"amplitudes {number % buffers}")
-        found = Buffer(f"results {number % buffers}") if is_apart else lent
+        lent = RoundBuffers(number % buffers, "amplitudes" if is_apart else "both")
+        found = RoundBuffers(number % buffers, "results") if is_apart else lent
         stages: list[Task[tuple[RoundStage, int]]] = [
-            Task(("lend", number), (lent, Buffer("lending"))),
-            Task(("send", number), (lent,), link_nanoseconds=2 - returns),
-            Task(("compute", number), (lent, found, Buffer("computing")), nanoseconds=2),
-            Task(("return", number), (found,), link_nanoseconds=1),
-            Task(("take back", number), (found, Buffer("taking back"))),
+            Task(("lend", number), Footprint((lent, Turn("lend")))),
+            Task(("send", number), Footprint((lent,)), link_nanoseconds=2 - returns),
+            Task(("compute", number), Footprint((lent, found, Turn("compute"))), nanoseconds=2),
+            Task(("return", number), Footprint((found,)), link_nanoseconds=1),
+            Task(("take back", number), Footprint((found, Turn("take back")))),
         ]
         tasks += stages if returns else stages[:3]
-    return schedule(tasks)
+    check(ordered := schedule(tasks))
+    return ordered
 
 
 def lent_tasks(
@@ -48,19 +52,16 @@ def lent_tasks(
     assert run.loan
     ownership, pairs = workload.holdings.ownership, run.loan.pairs
     opening = LentRound(run, 0, "open")
-    displaced = (Buffer(f"pair {number}") for number in range(pairs * run.loan.displaces_psi))
-    nanoseconds = workload.nanoseconds(opening, phase)
-    yield Task(opening, (Buffer("lam"), *displaced), nanoseconds=nanoseconds)
+    yield Task(opening, footprint_of_stage(opening, 0), workload.nanoseconds(opening, phase))
     dealt, waiting = deal_of(run, phase, ownership), deque[list[Task[Action]]]([[]])
     for number, own in enumerate(dealt.rounds):
-        pair = Buffer(f"pair {dealt.pair_of(number, pairs)}")
+        pair = dealt.pair_of(number, pairs)
         share = max(int(own.lent.max()), int(own.borrowed.max())) / ownership.most_doubles
         tasks = list[Task[Action]]()
         for action in (LentRound(run, number, stage) for stage in stages_of(own.travels)):
-            writes = (pair, Buffer("lam")) if action.stage == "take back" else (pair,)
             idle = share * costs.idle_nanoseconds if action.stage in ("send", "return") else None
             nanoseconds = workload.nanoseconds(action, phase)
-            tasks.append(Task(action, writes, nanoseconds=nanoseconds, link_nanoseconds=idle))
+            tasks.append(Task(action, footprint_of_stage(action, pair), nanoseconds, idle))
         if own.travels:
             while len(waiting) >= pairs:
                 yield from waiting.popleft()

@@ -6,26 +6,17 @@ from typing import Generic, NamedTuple, TypeAlias, TypeVar
 
 from msgspec import Struct
 
+from qshard.placement.schedule.memory import Footprint
 from qshard.state.slices import WHOLE, Piece, Slice
 
 A = TypeVar("A")
-
-
-class Buffer(NamedTuple):
-    """Memory, or anything else that two tasks must not use at once if one of them writes it."""
-
-    name: str
-    is_sliced: bool = True
-    """Whether a slice of a task uses only that slice of it."""
 
 
 class Task(Struct, Generic[A], frozen=True):
     """One action for the cores or for the link, with all that decides its place in a schedule."""
 
     action: A
-    writes: tuple[Buffer, ...]
-    """It may read them too. The work that is cut for an exchange is that on its first."""
-    reads: tuple[Buffer, ...] = ()
+    footprint: Footprint
     nanoseconds: float = 0.0
     """Of the cores, for each double of the fullest rank's vector, as all times of a schedule."""
     link_nanoseconds: float | None = None
@@ -34,8 +25,6 @@ class Task(Struct, Generic[A], frozen=True):
     """The bits that may cut it."""
     depth: int = 0
     """So many of them may cut it at once. An exchange goes in up to 2^depth pieces."""
-    swaps: tuple[tuple[int, int], ...] = ()
-    """The pairs of bits that an exchange swaps. If one of a pair cuts it, both do."""
     finest: int = 1
     """The first and last pieces of an exchange may be as small as one of so many."""
 
