@@ -72,13 +72,15 @@ def test_a_url_is_refused_on_the_command_line(line):
 @pytest.mark.parametrize("key", ["data_folder", "shard_folder", "path"])
 def test_paths_in_a_cluster_file(home, key):
     qshard.cluster_init(
-        data_folder="/data_folder", shard_folder="/shard_folder", ledger_folder="/path"
+        data_folder=home / "data_folder",
+        shard_folder=home / "shard_folder",
+        ledger_folder=home / "path",
     )
     text = (file := Path("cluster.toml")).read_text()
-    file.write_text(text.replace(f'"/{key}"', '"~/x"'))
+    file.write_text(text.replace(f'"{home / key}"', '"~/x"'))
     cluster = read_cluster_file(file)
     assert getattr(cluster.ledger if key == "path" else cluster, key) == str(home / "x")
-    file.write_text(text.replace(f'"/{key}"', '"s3://bucket/x"'))
+    file.write_text(text.replace(f'"{home / key}"', '"s3://bucket/x"'))
     with pytest.raises(qshard.InputError, match="URLs are not supported"):
         read_cluster_file(file)
 
@@ -126,9 +128,9 @@ def test_a_url_that_pathlib_has_made_absolute_is_refused():
 def test_odd_folders_that_exist_or_are_in_a_cluster_file_stay_usable():
     Path("$SCRATCH").mkdir()
     assert CALLS["run"]("$SCRATCH/h2:0.7@a").step == 1
-    qshard.cluster_init(shard_folder="/shards")
+    qshard.cluster_init(shard_folder=(shards := Path.cwd() / "shards"))
     text = (file := Path("cluster.toml")).read_text()
-    file.write_text(text.replace('"/shards"', '"/old/s3:/bucket"'))
+    file.write_text(text.replace(f'"{shards}"', '"/old/s3:/bucket"'))
     assert read_cluster_file(file).shard_folder == "/old/s3:/bucket"
 
 

@@ -14,6 +14,7 @@ from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import FencedError
+from qshard.storage.shard_label import label_shard_folder
 from qshard.storage.shard_owner import ShardOwner, find_owner
 from qshard.storage.tally import read_signed_tally
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
@@ -76,6 +77,7 @@ def test_workers_know_a_clone_whose_leader_lacks_the_mount(
 
     cluster, shards = standing(shard_folder="/proc/self/cwd/shards"), tmp_path / "worker/shards"
     ledger, clone = tmp_path / "ledger", tmp_path / "clone"
+    label_shard_folder(shards)
     start(0, 0, "first")
     start(1, 4, "worker")
     list(train(cluster.client, "a", 1, save_state="final"))

@@ -24,6 +24,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.history import PAGE_ROWS, StoredEvent
 from qshard.storage.run import Run
+from qshard.storage.shard_label import SHARD_LABEL, label_shard_folder
 from qshard.storage.shard_owner import UNSHARED
 from tests.compat.runs import stored_runs
 from tests.support import commands
@@ -149,8 +150,9 @@ def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
 
 
 def left_in(folder):
-    """All but the leader's own note, which belongs to no run."""
-    return [each for each in found_in(folder, "**/shards/*") if not each.match(".lease-????????")]
+    """All but the label and the leader's own note, which belong to no run."""
+    found = (each for each in found_in(folder, "**/shards/*") if each.name != SHARD_LABEL)
+    return [each for each in found if not each.match(".lease-????????")]
 
 
 def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, monkeypatch):
@@ -158,6 +160,7 @@ def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, m
     for index in 0, 1:
         (disk := cluster.folder / f"disk{index}").mkdir()
         monkeypatch.chdir(disk)
+        label_shard_folder(disk / "shards")
         cluster.start(index)
     list(train(cluster.client, "a", 8, save_state=1, ranks=2, min_ranks=2))
     assert len([*cluster.folder.glob("disk?/shards/a/*")]) == 2

@@ -12,6 +12,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from operator import itemgetter
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -27,6 +28,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
+from qshard.storage.shard_label import label_shard_folder
 from qshard.wire.cluster_file import (
     ClusterFile,
     Coordinator,
@@ -218,6 +220,8 @@ class StandingCluster:
             **settings,
         )
         write_cluster_file(self.path, self.file)
+        if (shards := self.file.shard_folder) and not shards.startswith("/proc/"):
+            label_shard_folder(Path(shards))  # Each node has its own under /proc.
         self.client = Client(self.path)
 
     def launch(self, *indices, slots=1, **settings):

@@ -4,6 +4,7 @@ A disk that fails, or a file that is lost, does not fail the request. The ranks 
 without the checkpoint.
 """
 
+from collections.abc import Callable
 from contextlib import closing
 
 from msgspec import Struct, field
@@ -18,6 +19,7 @@ from qshard.rank.requests import CheckpointReply, Request, without_saves
 from qshard.rank.worker import Worker
 from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.checkpoint_files import CheckpointReader, write_checkpoint
+from qshard.storage.ledger import UnavailableError
 from qshard.storage.places import AnyPlace
 from qshard.storage.saved_files import checkpoint_file_name
 
@@ -33,9 +35,19 @@ class _Header(Struct, frozen=True):
 
 
 class CheckpointStore:
-    """A rank's file of one checkpoint, on its machine or in the folder that all share."""
+    """A rank's file of one checkpoint, on its machine or in the folder that all share.
 
-    def __init__(self, worker: Worker, mesh: Mesh, folder: AnyPlace) -> None:
+    `require_place` raises `UnavailableError` if this machine does not find that.
+    """
+
+    def __init__(
+        self,
+        worker: Worker,
+        mesh: Mesh,
+        folder: AnyPlace,
+        require_place: Callable[[], object] = lambda: None,
+    ) -> None:
+        self._require_place = require_place
         self._worker, self._mesh, self._rank = worker, mesh, mesh.rank
         self._path = folder / checkpoint_file_name(mesh.rank)
 
@@ -44,6 +56,7 @@ class CheckpointStore:
         worker = self._worker
         try:
             checkpoint = worker.checkpoint()
+            self._require_place()
         except AttemptError as error:
             return CheckpointReply(str(error))
         memory_fault_point("position.saving", worker.vectors[0])
@@ -63,9 +76,12 @@ class CheckpointStore:
         self._mesh.step = 0
         fits = saved.arrangement == self._worker.arrangement
         problem = self._first_of_all("" if fits else "another release or placement saved it")
-        with closing(self._reader()) as checker:
-            if problem := problem or self._first_of_all(checker.check(saved.files[self._rank])):
-                return CheckpointReply(problem)
+        if problem:
+            return CheckpointReply(problem)
+        own, may_pass = self._check(saved)
+        if problem := self._first_of_all(own):
+            lasting = self._first_of_all("" if may_pass else own)
+            return CheckpointReply(lasting or problem, may_pass=not lasting)
         worker, reader = self._worker, self._reader()
         header = codec.decode(reader.read_header(), _Header)
 
@@ -76,7 +92,7 @@ class CheckpointStore:
                 reader.require(saved.files[self._rank])
                 memory_fault_point("position.loaded", worker.vectors[0])
                 if reader.problem:
-                    raise AttemptError(reader.problem)
+                    raise (UnavailableError if reader.failure else AttemptError)(reader.problem)
                 if worker.fingerprint(header.checkpoint.vectors) != header.fingerprint:
                     raise CorruptionError("it holds other values than were saved", (self._rank,))
 
@@ -87,6 +103,17 @@ class CheckpointStore:
         worker.stand_by()
         worker.take_over(header.checkpoint, arrive, check_request)
         return CheckpointReply(request=header.request)
+
+    def _check(self, saved: Checkpoint) -> tuple[str, bool]:
+        """Say what is wrong with the rank's file, and whether that may pass."""
+        with closing(self._reader()) as checker:
+            problem = checker.check(saved.files[self._rank])
+        try:
+            if checker.failure == "absent":
+                self._require_place()
+        except UnavailableError as error:
+            return str(error), True
+        return problem, checker.failure not in (None, "absent")
 
     def _reader(self) -> CheckpointReader:
         return CheckpointReader(self._path, self._worker.note_file_progress)

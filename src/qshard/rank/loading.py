@@ -10,6 +10,7 @@ from qshard.numerics.bit_tables import extract_bits
 from qshard.placement.moves import moves_between
 from qshard.rank.state import LocalState
 from qshard.state.layout import Layout
+from qshard.storage.disk import disk_access
 from qshard.storage.file_digests import amplitudes_in_file
 from qshard.storage.places import AnyPlace, place_of
 from qshard.storage.shard_files import ShardsDamagedError, read_grids, read_range, verify_shards
@@ -69,7 +70,8 @@ def _read_own_amplitudes(state: LocalState, folder: AnyPlace, stored: StoredStat
 
 def _reach(state: LocalState, folder: AnyPlace, stored: StoredState) -> list[bytes]:
     """Tell, for each rank and each file, whether the rank has it."""
-    here = {f"{stored.attempt}/{name}" for name in (place_of(folder) / f"{stored.attempt}").names()}
+    names = (place_of(folder) / f"{stored.attempt}").names(state.note_file_progress)
+    here = {f"{stored.attempt}/{name}" for name in names}
     is_here = bytes(record.file in here for record in stored.records())
     return state.mesh.all_gather(is_here)
 
@@ -106,7 +108,7 @@ def _batches(
 ) -> Iterator[tuple[Ints, Floats]]:
     for shard in shards:
         path = place_of(folder) / str(stored.record(shard).file)
-        with path.reading(state.note_file_progress) as file:
+        with disk_access("read", str(path)), path.reading(state.note_file_progress) as file:
             for rows, columns, values in amplitudes_in_file(file, stored, shard):
                 is_sent = (values.view(np.int64) if with_negative_zeros else values) != 0
                 yield (rows[:, None] | columns)[is_sent], values[is_sent]

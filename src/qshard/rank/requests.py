@@ -255,6 +255,8 @@ class CheckpointReply(Struct, frozen=True):
     attempts: tuple[str, ...] = ()
     request: Request | None = None
     """From rank 0 after a restore: the request that the ranks must now be sent."""
+    may_pass: bool = False
+    """Whether the problem is only that files could not be read just now."""
 
 
 def saving_as(request: Request, attempts: dict[str, str]) -> Request:

@@ -4,8 +4,9 @@ from pathlib import Path
 
 from qshard.errors import InputError
 from qshard.storage.directory import DirectoryLedger
-from qshard.storage.ledger import Ledger, WitnessedLedger
+from qshard.storage.ledger import Ledger, UnavailableError, WitnessedLedger
 from qshard.storage.places import DiskPlace, FilePlace
+from qshard.storage.shard_label import require_shard_label
 from qshard.storage.store.bucket_place import BucketPlace
 from qshard.storage.store.folder import FolderStore
 from qshard.storage.store.opening import open_bucket, open_store, require_store
@@ -20,10 +21,17 @@ def require_reachable(cluster: ClusterFile) -> None:
         raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
 
 
-def require_mounted(cluster: ClusterFile) -> None:
-    """Raise `UnavailableError` if amplitudes would go to a store's empty mount point."""
-    if cluster.store and cluster.shard_folder:
-        FolderStore(Path(cluster.store.location), cluster.store.identity).require_label()
+def require_shard_place(cluster: ClusterFile) -> None:
+    """Raise `UnavailableError` unless this machine finds the place that all share for amplitudes.
+
+    Only then may files be written there, or be taken for missing.
+    """
+    if (store := cluster.store) and cluster.shares_shards:
+        if open_store(store, cluster.timeouts).read_label() != store.identity:
+            advice = "Is the endpoint right?" if store.is_bucket else "Is it mounted?"
+            raise UnavailableError(f"{store.location} is not the cluster's store. {advice}")
+    elif cluster.shard_folder:
+        require_shard_label(Path(cluster.shard_folder))
 
 
 def keep_ledgers_room(cluster: ClusterFile) -> None:
@@ -37,7 +45,7 @@ def shards_in_bucket(cluster: ClusterFile, run: str) -> FilePlace | None:
     if not (cluster.store and cluster.store.has_shards_in_bucket):
         return None
     bucket = open_bucket(cluster.store.location, cluster.timeouts.silence_s)
-    return BucketPlace(bucket, "shards") / run
+    return BucketPlace(bucket, "shards", cluster.timeouts.silence_s) / run
 
 
 def shared_shards(cluster: ClusterFile, run: str) -> FilePlace | None:

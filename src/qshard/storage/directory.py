@@ -13,7 +13,6 @@ from pathlib import Path
 from qshard.faults import Where, fault_point
 from qshard.permissions import FOLDER_MODE
 from qshard.storage.disk import (
-    BAD_DATA,
     disk_access,
     file_stamp,
     is_full_disk,
@@ -24,6 +23,7 @@ from qshard.storage.disk import (
     write_new_file,
 )
 from qshard.storage.envelope import DAMAGED, is_intact
+from qshard.storage.failures import sort_failure
 from qshard.storage.ledger import (
     KEPT_ENTRIES,
     NESTED,
@@ -265,7 +265,7 @@ class DirectoryLog:
         try:
             first, second = _read_both(item, path)
         except OSError as error:
-            if error.errno not in BAD_DATA:
+            if sort_failure(error) != "bad":
                 raise
             raise UnreadableError(f"cannot read {self.locate(item)}: {error.strerror}") from error
         if second is None or first == second:

@@ -7,11 +7,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from qshard.permissions import FOLDER_MODE, private_opener
+from qshard.storage.failures import sort_failure
 from qshard.storage.ledger import UnavailableError
 
-BAD_DATA = errno.EIO, errno.EBADMSG, errno.EUCLEAN
-"""How disks and file systems with checksums report damage."""
-_FULL = errno.ENOSPC, errno.EDQUOT
 _HELD = Path("/proc/self/fd")
 
 
@@ -96,12 +94,7 @@ def shown(path: Path) -> str:
 
 
 def is_full_disk(error: BaseException | None) -> bool:
-    return isinstance(error, OSError) and error.errno in _FULL
-
-
-def names_a_full_disk(message: str) -> bool:
-    """Tell whether another process's report is of one."""
-    return any(os.strerror(code) in message for code in _FULL)
+    return sort_failure(error) == "full"
 
 
 @contextmanager

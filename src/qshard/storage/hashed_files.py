@@ -13,6 +13,7 @@ from qshard.faults import fault_point
 from qshard.permissions import private_opener
 from qshard.storage.checkpoint import CheckpointFile
 from qshard.storage.disk import make_folder, sync_folder
+from qshard.storage.failures import FailureKind, sort_failure
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.places import AnyPlace
 from qshard.storage.saved_files import SavedFile, receipt_of
@@ -30,6 +31,8 @@ class HashedFile:
 
     def __init__(self, path: AnyPlace, on_progress: Callable[[], None]) -> None:
         self.path, self.problem, self._on_progress = path, "", on_progress
+        self.failure: FailureKind | None = None
+        """The kind of the error, if the `problem` is one."""
         self._hasher, self._offset = xxhash.xxh3_128(), 0
 
     @property
@@ -54,6 +57,7 @@ class HashedFile:
 
     def _note(self, error: OSError | UnavailableError) -> None:
         self.problem = f"{self.path}: {getattr(error, 'strerror', None) or error}"
+        self.failure = sort_failure(error)
 
     def end_after(self, size_bytes: int) -> None:
         """Take note that the file has only so many bytes more, where it could have had more."""

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Protocol, TypeAlias
+from typing import Protocol, TypeAlias, runtime_checkable
 
 from qshard.errors import AttemptError, InputError, QshardError
 
@@ -18,6 +18,7 @@ LEASE_LOG = "leader"
 """The cluster's log that says who leads."""
 STORE_LABEL = "store"
 """At a store's root, the file or object that holds its identity."""
+_ANY_NAME = "_"
 
 HighWaterMark: TypeAlias = tuple[int, int]
 """The term and index of an entry in etcd's Raft log. Raft compares logs in this order."""
@@ -51,12 +52,8 @@ class UnreadableError(DamagedError, UnavailableError):
     """Of the entry, if it is one."""
 
 
-def is_of_one_file(error: UnavailableError) -> bool:
-    """Whether other runs can be read, as after a bad sector or a file of another user."""
-    cause = error.__cause__
-    return isinstance(error, UnreadableError) or (
-        isinstance(cause, OSError) and bool(cause.filename)
-    )
+class UnsavedError(UnavailableError):
+    """Amplitudes cannot be written."""
 
 
 class Log(Protocol):
@@ -130,6 +127,13 @@ class Log(Protocol):
         """The path or key of an entry or object, for messages."""
 
 
+@runtime_checkable
+class DistantLog(Protocol):
+    """A log whose accesses take long, so that several threads should read its objects."""
+
+    reads_at_once: int
+
+
 class Ledger(Protocol):
     """The logs of one cluster. Each `Log` that it returns may be used by a thread of its own."""
 
@@ -190,6 +194,15 @@ class WitnessedLedger(Ledger, Protocol):
 
     def prefer(self, fingerprint: str) -> None:
         """Say before its first use which ledger to take, if its addresses lead to several."""
+
+
+def is_answering(ledger: Ledger) -> bool:
+    """Tell whether another name's log can be read. Then an error was of one run, or has passed."""
+    try:
+        ledger.run_log(_ANY_NAME).entries()
+    except UnavailableError:
+        return False
+    return True
 
 
 def is_name(name: str) -> bool:

@@ -6,16 +6,19 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from io import FileIO, RawIOBase
 from pathlib import Path
-from typing import Protocol, TypeAlias
+from typing import Protocol, TypeAlias, TypeVar
 
 from qshard.permissions import private_opener
 from qshard.storage.disk import is_full_disk, make_folder, shown, sync_folder
 
+T = TypeVar("T")
 OnProgress: TypeAlias = Callable[[], object]
 Write: TypeAlias = Callable[[memoryview], None]
 
 _UNSYNCED_BYTES = 128 << 20
 """Bounds the page cache that one writer fills, and the length of its last sync."""
+_OWN_FOLDERS = 4
+"""Above a file: its attempt's, its run's, that of all shards, and the store."""
 
 
 class FilePlace(Protocol):
@@ -37,7 +40,7 @@ class FilePlace(Protocol):
     def reading(self, on_progress: OnProgress) -> AbstractContextManager[RawIOBase]:
         """Open this file. It can seek, but is quick only if it is read from start to end."""
 
-    def names(self) -> list[str]:
+    def names(self, on_progress: OnProgress = ...) -> list[str]:
         """List what this folder holds. One that cannot be found holds nothing."""
 
     def remove(self) -> None:
@@ -104,13 +107,13 @@ class DiskPlace:
 
     @contextmanager
     def reading(self, on_progress: OnProgress) -> Iterator[RawIOBase]:
-        with FileIO(self._path) as file:
+        with _afresh(FileIO, self._path) as file:
             yield file
             _drop_cache(file)
 
-    def names(self) -> list[str]:
+    def names(self, on_progress: OnProgress = lambda: None) -> list[str]:
         with suppress(OSError):  # Another machine may be removing the folder.
-            return [path.name for path in self._path.iterdir()]
+            return _afresh(lambda path: [each.name for each in path.iterdir()], self._path)
         return []
 
     def remove(self) -> None:
@@ -119,6 +122,20 @@ class DiskPlace:
     def remove_if_empty(self) -> None:
         with suppress(OSError):
             self._path.rmdir()
+
+
+def _afresh(access: Callable[[Path], T], path: Path) -> T:
+    """Make an access, and again if it finds nothing, since NFS remembers that a name was missing.
+
+    Opening a folder renews what is remembered of it.
+    """
+    try:
+        return access(path)
+    except FileNotFoundError:
+        for folder in reversed(path.parents[:_OWN_FOLDERS]):
+            with suppress(OSError):
+                os.close(os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+    return access(path)
 
 
 def _sync(file: FileIO) -> None:

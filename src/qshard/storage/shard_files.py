@@ -4,6 +4,7 @@ import heapq
 import os
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from itertools import product
 from operator import itemgetter
 from typing import Literal
@@ -18,12 +19,13 @@ from qshard.faults import fault_point
 from qshard.state.shard_format import Grid
 from qshard.storage.disk import disk_access
 from qshard.storage.file_digests import digest_of_file
-from qshard.storage.ledger import DamagedError, checked_name
+from qshard.storage.ledger import DamagedError, UnavailableError, UnsavedError, checked_name
 from qshard.storage.places import AnyPlace, Write, place_of
 from qshard.storage.state import ShardRecord, StoredState, file_name
 
 _DOUBLE_BYTES = 8
 _CHUNK_BYTES = 4 << 20
+_MOST_UNREAD_IN_A_ROW = 3
 
 
 class ShardFault(Struct, frozen=True):
@@ -41,9 +43,23 @@ class ShardsDamagedError(DamagedError):
         super().__init__("; ".join(map(str, faults)))
         self.faults = faults
 
+    @property
+    def may_pass(self) -> bool:
+        """Whether no file has been found missing or wrong, but only failed to be read."""
+        return all(fault.kind == "unreadable" for fault in self.faults)
+
 
 def _ignore() -> None:
     """The default for `on_progress`, which is called after every few megabytes."""
+
+
+@contextmanager
+def saving() -> Iterator[None]:
+    """Mark a failure of storage as that of a save, which a run can do without."""
+    try:
+        yield
+    except UnavailableError as error:
+        raise UnsavedError(str(error)) from error.__cause__
 
 
 def write_shards(
@@ -55,10 +71,11 @@ def write_shards(
 ) -> tuple[ShardRecord, ...]:
     """Save and sync one rank's shards, which lie in `vector` in order from its start.
 
-    Returns the records with their files. Raises `UnavailableError` if the disk is full.
+    Returns the records with their files. Raises `UnsavedError` if the place is full or fails.
     """
     data, place, saved = vector.data.cast("B"), place_of(folder), []
     with (
+        saving(),
         disk_access("write shard files in", str(own := place / checked_name(attempt))),
         own.filling(),
     ):
@@ -170,6 +187,41 @@ def verify_shards(
         for record in records
     )
     return [fault for fault in faults if fault]
+
+
+def check_shared_shards(
+    folder: AnyPlace,
+    state: StoredState,
+    shards: Iterable[int],
+    on_progress: Callable[[], object],
+    digests: bool,
+    require_place: Callable[[], object],
+) -> list[ShardFault]:
+    """Do as `verify_shards`, but raise `UnavailableError` if the whole place is out of reach.
+
+    A file is missing or unreadable only if `require_place` finds the place before and after.
+    """
+
+    def fault_of(shard: int) -> ShardFault | None:
+        try:
+            return next(iter(verify_shards(folder, state, [shard], on_progress, digests)), None)
+        except UnavailableError as error:
+            path = str(place_of(folder) / str(state.record(shard).file))
+            return ShardFault(shard, path, "unreadable", str(error.__cause__ or error))
+
+    faults, in_a_row = [], 0
+    require_place()
+    for shard in shards:
+        if (fault := fault_of(shard)) and fault.kind == "missing":
+            require_place()
+            fault = fault_of(shard)  # The mount may have been away for just that moment.
+        if fault and fault.kind in ("missing", "unreadable"):
+            require_place()
+        in_a_row = in_a_row + 1 if fault and fault.kind == "unreadable" else 0
+        if in_a_row == _MOST_UNREAD_IN_A_ROW:
+            raise UnavailableError(f"{fault}, and so are other files of that save")
+        faults += [fault] if fault else []
+    return faults
 
 
 def _check_digest(

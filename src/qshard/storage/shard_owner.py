@@ -13,7 +13,8 @@ from msgspec import Struct
 
 from qshard import codec
 from qshard.storage.disk import disk_access
-from qshard.storage.ledger import WitnessedLedger
+from qshard.storage.ledger import UnavailableError, WitnessedLedger
+from qshard.storage.shard_label import require_shard_label
 from qshard.storage.tally import read_signed_tally, write_signed_tally
 from qshard.wire.cluster_file import ClusterFile
 
@@ -54,6 +55,14 @@ class ShardOwner(Struct, frozen=True):
             return False
         write_signed_tally(self._note_in(shard_folder), number, self.leader)
         return True
+
+    def note_if_mounted(self, shard_folder: Path, number: int) -> bool:
+        """Do as `note_lease`, but leave nothing in an empty mount point."""
+        try:
+            require_shard_label(shard_folder)
+        except UnavailableError:
+            return True
+        return self.note_lease(shard_folder, number)
 
     def owns(self, shard_folder: Path, mark: str) -> bool:
         """Whether the ledger may remove an attempt with this mark. One without may be anybody's."""

@@ -58,11 +58,18 @@ def fields_at_audit(run: RunView) -> dict[str, object]:
         "steps": replace(kept.steps, suffix=suffix),
         "answers": replace(kept.answers, suffix=suffix),
     }
-    for name, shorter in series.items():
-        for page in range(shorter.pages):
-            old, new = (page_name(name, each, page) for each in (run.series[name], shorter))
-            with suppress(DamagedError):  # The gap stays, and `verify` names it.
-                log.put(new, wrap(new, unwrap(log, old, log.get(old))), twice=True)
+
+    def rename(pages: list[str]) -> None:
+        old, new = pages
+        with suppress(DamagedError):  # The gap stays, and `verify` names it.
+            log.put(new, wrap(new, unwrap(log, old, log.get(old))), twice=True)
+
+    renamed = [
+        [page_name(name, each, page) for each in (run.series[name], shorter)]
+        for name, shorter in series.items()
+        for page in range(shorter.pages)
+    ]
+    list(run.going_through(rename, renamed))
     audit = replace(entry.audit, is_owed=False, deferred=(), doubt="")
     back = Advance(
         milestone=kept.milestone,

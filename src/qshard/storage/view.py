@@ -1,6 +1,9 @@
 """Reading a run, while it goes on or afterwards."""
 
 import re
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from typing import Any, TypeVar, cast
 
 from msgspec import Struct
@@ -18,11 +21,12 @@ from qshard.storage.history import (
     page_name,
     read_page,
 )
-from qshard.storage.ledger import NESTED, NO_COPY, DamagedError, Log
+from qshard.storage.ledger import NESTED, NO_COPY, DamagedError, DistantLog, Log
 from qshard.storage.manifest import Activity, Manifest, Name, RunEntry, RunSpec, SavedState
 from qshard.storage.register import Register
 
 Row = TypeVar("Row")
+Item = TypeVar("Item")
 
 _FIRST_WITH_TWO_BLOBS = 4
 _IDENTITY = re.compile("[0-9a-f]{16}")
@@ -96,6 +100,8 @@ class RunView:
         """The run's own."""
         self.gaps: list[Gap] = []
         """Those that this object has had to skip."""
+        self.progress = 0
+        """Rises while it goes through many objects, so that another thread can time each."""
         self._register = self._name = entries_in(log)
         self._named = name = load_name(log, self._name)
         if isinstance(name, Name) and name.identity:
@@ -163,6 +169,15 @@ class RunView:
     def blob(self, content_hash: str) -> bytes:
         """The problem or the plan, as `spec` names them."""
         return get_blob(self.log, content_hash)
+
+    def going_through(self, work: Callable[[Item], Row], items: Iterable[Item]) -> Iterator[Row]:
+        """Do some work on each of many objects, and yield its results in their order."""
+        at_once = self.log.reads_at_once if isinstance(self.log, DistantLog) else 1
+        with ExitStack() as stack:
+            each = stack.enter_context(ThreadPoolExecutor(at_once)).map if at_once > 1 else map
+            for result in each(work, items):
+                self.progress += 1
+                yield result
 
     def history(self, after: int = 0) -> list[StepRecord]:
         """The steps after step `after`, each once and in order."""
@@ -244,15 +259,22 @@ class RunView:
             for page in range(series.pages)
         )
         items = self.spec.problem, *self.entry.plans, *pages
-        return {item: fault for item in items if (fault := self.log.damaged_copy(item))}
+        faults = [*self.going_through(self.log.damaged_copy, items)]
+        return {item: fault for item, fault in zip(items, faults, strict=True) if fault}
 
     def _rows(self, name: str, series: Series[Row], kind: Any, after: int) -> list[Row]:
         rows: list[Row] = []
         full = series.page_rows
-        for page in range(after // full, series.pages):
+
+        def read(page: int) -> list[Row] | Gap:
             try:
-                found = read_page(self.log, name, series, page, kind)
-                rows += found[max(0, after - page * full) :]
+                return read_page(self.log, name, series, page, kind)[max(0, after - page * full) :]
             except DamagedError as error:
-                self.gaps.append(Gap(name, page * full + 1, (page + 1) * full, str(error)))
+                return Gap(name, page * full + 1, (page + 1) * full, str(error))
+
+        for found in self.going_through(read, range(after // full, series.pages)):
+            if isinstance(found, Gap):
+                self.gaps.append(found)
+            else:
+                rows += found
         return [*rows, *series.recent[max(0, after - series.pages * full) :]]

@@ -1,6 +1,7 @@
 """Making, starting and ending a standing cluster."""
 
 import ipaddress
+import logging
 import random
 import secrets
 import signal
@@ -30,6 +31,7 @@ from qshard.errors import InputError, QshardError
 from qshard.permissions import private_opener
 from qshard.storage.disk import disk_access, mount_of, sync_ancestors
 from qshard.storage.ledger import UnavailableError
+from qshard.storage.shard_label import SHARD_LABEL, label_shard_folder
 from qshard.storage.store.opening import found_store, open_store
 from qshard.wire.addresses import listen_address
 from qshard.wire.cluster_file import (
@@ -54,6 +56,8 @@ _SHUTDOWN_TRIES = 3
 _LEASES_TO_TAKE_OVER = 2
 
 _Outcomes: TypeAlias = dict[Coordinator, OSError | None]
+
+log = logging.getLogger("qshard.api")
 
 
 class LedgerWaitsError(QshardError):
@@ -109,11 +113,22 @@ def init_cluster(
         ledger=OwnEtcd(needs_permit=True) if ledger == "etcd" else directory,
     )
     write_cluster_file(path, cluster)
+    if cluster.shard_folder:
+        _label(Path(cluster.shard_folder))
     if ledger == "etcd":
         Permit.beside(path).give()
     with disk_access("sync", path):
         sync_ancestors(path)
     return cluster
+
+
+def _label(shard_folder: Path) -> None:
+    """The file may be written on a machine that does not have the folder."""
+    try:
+        label_shard_folder(shard_folder)
+    except UnavailableError as error:
+        advice = f"On a machine that has it mounted, give: touch {shard_folder / SHARD_LABEL}"
+        log.warning("No amplitudes can be saved yet: %s. %s", error, advice)
 
 
 def init_store(

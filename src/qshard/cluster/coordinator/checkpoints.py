@@ -37,6 +37,7 @@ _KEPT_PER_LOSS = 0.9
 """Of the evidence on the rate of losses. So about the last ten count."""
 _MOST_USES = 8
 """After so many failed attempts a checkpoint may itself be the cause. Damage counts as all."""
+_UNREAD_PAUSE_S = 0.5
 
 log = logging.getLogger(__name__)
 
@@ -237,7 +238,10 @@ class Checkpoints:
         return None
 
     async def _load(self, group: RankGroup, saved: Checkpoint) -> CheckpointReply:
-        """Have each rank get its file and load it. If one is damaged, a copy takes its place."""
+        """Have each rank get its file and load it. If one is damaged, a copy takes its place.
+
+        Files that are out of reach are awaited for as long as their work would take again.
+        """
         job, order, machines = self._job, orders.RestorePosition(0, saved), list(group.counts)
         homes, files, reply = job.context.store.homes, files_of_checkpoint(saved), None
 
@@ -245,9 +249,17 @@ class Checkpoints:
             if homes and (reply is None or await homes.repair(job.run, files)):
                 await homes.bring_each(job.run, files, group.seats)
 
+        async def pause() -> None:
+            await asyncio.sleep(_UNREAD_PAUSE_S)
+
+        until = clock.now() + saved.work_seconds + saved.earlier_seconds
         reply = _reports_in(await group.ask_idle(machines, order, bring_files))[0]
         if homes and reply.problem and group.is_idle:
             reply = _reports_in(await group.ask_idle(machines, order, bring_files))[0]
+        if reply.may_pass:
+            job.announce("position", f"the step waits for its saved position: {reply.problem}")
+        while reply.may_pass and group.is_idle and not group.has_leavers and clock.now() < until:
+            reply = _reports_in(await group.ask_idle(machines, order, pause))[0]
         return reply
 
     def _problem_in(self, reports: Sequence[CheckpointReply], group: RankGroup) -> str:

@@ -72,7 +72,9 @@ class CloneGuard:
         await self.record_term(ledger, owner, election)
         while True:
             number = election.entry_number
-            own = own or loop.run_in_executor(self._thread, owner.note_lease, self._folder, number)
+            own = own or loop.run_in_executor(
+                self._thread, owner.note_if_mounted, self._folder, number
+            )
             workers = (each for each in membership.machines.values() if each.hello.slots)
             if idle := [each for each in workers if each not in asked]:
                 worker = idle[number % len(idle)]

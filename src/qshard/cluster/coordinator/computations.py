@@ -1,6 +1,7 @@
 """The calls that store nothing."""
 
 import asyncio
+from collections import Counter
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -8,6 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import ComputeJob, UnreadFilesError
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
 from qshard.cluster.coordinator.membership import Machine
@@ -19,8 +21,10 @@ from qshard.errors import InputError, QshardError, RefusedError
 from qshard.rank.loss_terms import StoredVector
 from qshard.rank.requests import Evaluate, Prepare, RequestSeries, loss_of
 from qshard.storage.saved_files import files_of_states
+from qshard.wire import clock
 
 _KEPT_PLANS = 8
+_MOST_UNREAD, _VERDICT_POLL_S = 3, 1.0
 
 _Request = TypeVar("_Request", bound=Struct)
 
@@ -58,7 +62,7 @@ class Computations:
 
     async def _read(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
         """Answer from stored states, which are computed again if ranks can get no intact copy."""
-        repairs, has_tried_copies, store = 0, False, self._context.store
+        repairs, has_tried_copies, unread_by = 0, False, Counter[str]()
         while True:
             request = await self._with_present_files(call.request)
             vectors, cause = _vectors_of(request), ""
@@ -74,12 +78,36 @@ class Computations:
                         continue
                     if not isinstance(error, UnreadFilesError) or repairs >= MOST_REPAIRS:
                         raise
-                lost = [v for v in vectors if not await store.mend(v.run, [v.state], digests=True)]
+                    readers = error.readers
+                lost = [each for each in vectors if not await self._is_intact(each)]
+                if readers and not lost:
+                    self._note_unread(readers, cause, unread_by)
+                    continue
                 if has_tried_copies and not lost:  # They are intact, and out of the ranks' reach.
                     lost = vectors
             has_tried_copies = not lost
             done = [await recompute(self._runs, each, cause, call.options, tell) for each in lost]
             repairs += any(done)
+
+    async def _is_intact(self, vector: StoredVector) -> bool:
+        """Mend a vector's files from their copies, and wait for a verdict on them."""
+        while True:
+            try:
+                return await self._context.store.mend(vector.run, [vector.state], digests=True)
+            except Failure as failure:
+                if not failure.files or self._context.is_private:
+                    raise
+            await asyncio.sleep(_VERDICT_POLL_S)
+
+    def _note_unread(self, readers: tuple[str, ...], cause: str, counts: Counter[str]) -> None:
+        """Do without a machine that keeps failing to read intact files, unless it is needed."""
+        counts[name := readers[0]] += 1
+        if counts[name] > _MOST_UNREAD:
+            raise QshardError(f"the files are intact, but this request's ranks fail: {cause}")
+        if counts[name] == _MOST_UNREAD:
+            self._runs.scheduler.health.slowed(
+                name, f"others read the file. {cause}", 0, clock.now()
+            )
 
     async def _read_files(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
         """Answer a request that loads saved files.

@@ -263,13 +263,13 @@ class DurableJob(RunJob):
             await self.enter("queued")
             is_repaired = await self.context.recompute(lost.vector, self.options)
             self._repairs_by_step[self.step] += is_repaired
-        targets, was_unread = self.procedure.targets, self.causes[-1:] == ["stored"]
+        targets, was_unread = self.procedure.targets, self._are_targets_unread
         try:
             found = [await with_readable_files(self.context, each, was_unread) for each in targets]
         except LostTargetError as error:
             self._lost_target = error
             raise
-        self.procedure.targets = tuple(found)
+        self.procedure.targets, self._are_targets_unread = tuple(found), False
 
     async def _bring_targets(self, group: RankGroup) -> None:
         """Have the ranks' machines fetch the files of other runs that they will load."""

@@ -13,7 +13,7 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.leader_runs import LeaderRuns
 from qshard.cluster.protocol import records
 from qshard.errors import InputError
-from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
+from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.run import Run
 
 _READ_AT_ONCE = 4
@@ -37,7 +37,15 @@ class InheritedQueue:
 
         async def read(name: str) -> DurableJob | None:
             async with reading:
-                return await self._inherited(name)
+                with suppress(UnavailableError):
+                    return await self._inherited(name)
+                await self._election.set_queue(self._election.lease.queue)  # Or it is an outage.
+                try:
+                    return await self._inherited(name)
+                except UnavailableError as error:
+                    log.error("run %s waits in the queue: %s", name, error)
+                    scheduler.unreadable.add(name)
+                    return None
 
         async def start_all(names: Iterable[str]) -> None:
             for job in filter(None, await asyncio.gather(*map(read, names))):
@@ -73,13 +81,8 @@ class InheritedQueue:
                 plan = partial(run.blob, run.spec.plan)
                 await asyncio.to_thread(records.require_kernels, run.entry, plan)
             await asyncio.to_thread(run.log.require_right_to_write)
-        except UnavailableError as error:
-            if not is_of_one_file(error):
-                raise
-            if name not in unreadable:
-                log.error("run %s waits in the queue: %s", name, error)
-            unreadable.add(name)
-            return None
+        except UnavailableError:  # It may be a `DamagedError` too.
+            raise
         except (InputError, DamagedError) as error:
             log.error("run %s is dropped from the queue: %s", name, error)
             unreadable.discard(name)

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from enum import Enum
 from typing import TYPE_CHECKING, TypeAlias
 
+from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
@@ -93,6 +94,8 @@ class Job:
         self.retries = 0
         self.causes: list[orders.Cause] = []
         """Of the attempts that failed since the last progress."""
+        self.waits = 0
+        """Counts the failures of storage since then, which are no retries."""
         self.recent_failures: deque[str] = deque(maxlen=_REPRODUCED_AFTER)
         self.blamed: set[str] = set()
         """The machines that were the first suspect of one of those."""
@@ -265,6 +268,12 @@ class Job:
         self.recent_failures.append(message)
         self.announce("failed", message)
 
+    def doubt_files(self, failure: Failure) -> None:
+        """Have the stored states checked, since ranks that reach their place could not read one."""
+
+    def lacks_room(self, failure: Failure) -> None:
+        """Take note that the last attempt has found a disk full."""
+
     def go_without_saves(self, lost_s: float) -> bool:
         """Save no amplitudes for a while, if the job can. A save has just cost it `lost_s`."""
         return False
@@ -300,7 +309,14 @@ class Job:
 
 
 class UnreadFilesError(QshardError):
-    """A request's ranks cannot load a stored state."""
+    """A request's ranks cannot load a stored state.
+
+    `readers` names their machines, if they have found nothing wrong with it but failed to read it.
+    """
+
+    def __init__(self, message: str, readers: tuple[str, ...] = ()) -> None:
+        super().__init__(message)
+        self.readers = readers
 
 
 class ComputeJob(Job):
@@ -338,6 +354,9 @@ class ComputeJob(Job):
             uncopied = self._copy_problem and f". It was not copied {self._copy_problem}"
             raise UnreadFilesError(message + uncopied)
         super().failed(cause, message)
+
+    def doubt_files(self, failure: Failure) -> None:
+        raise UnreadFilesError(str(failure), failure.culprits)
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         if self._bring_files:

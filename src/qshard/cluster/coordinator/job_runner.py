@@ -25,6 +25,7 @@ from qshard.cluster.coordinator.reservation import Reservation
 from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
 from qshard.cluster.coordinator.seating import Seats, moved_on, seats_of
 from qshard.cluster.coordinator.sizing import Sizer
+from qshard.cluster.coordinator.store_waits import StoreWaits
 from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
 from qshard.cluster.coordinator.zones import ZoneGathering
 from qshard.cluster.node.limits import lasting_cause
@@ -34,8 +35,6 @@ from qshard.cluster.protocol.events import Notice
 from qshard.errors import AttemptError, InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.forecast.machines import LARGE_STATE_BYTES
-from qshard.storage.disk import is_full_disk
-from qshard.storage.ledger import UnavailableError, is_of_one_file
 from qshard.wire import clock
 from qshard.wire.many_connections import note_large_garbage
 
@@ -49,11 +48,6 @@ _FRESH_HEARTBEATS = 3
 """A machine that was heard within so many is alive, though it may not have joined yet."""
 _SCALE_UP_SETTLES = 30
 """A few more ranks are taken on once the rank group is this many times `settle_s` old."""
-_TRIES_OF_A_FOLDER, _TRIES_OF_OWN_DISKS = 3, 10
-_WITHOUT_SAVES = (
-    "Steps are committed without amplitudes until {}. If the run ends first, "
-    "qshard resume saves them"
-)
 
 log = logging.getLogger(__name__)
 
@@ -80,8 +74,8 @@ class JobRunner:
         self.key = key
         self.group: RankGroup | None = None
         self._private, self._timeouts = shared.settings.private, shared.settings.cluster.timeouts
-        self._cluster, self._store_failures = shared.settings.cluster, 0
-        self._has_lacked_files = False
+        self._cluster = shared.settings.cluster
+        self._store_waits = StoreWaits(shared.settings, shared.membership, shared.health)
         self._membership, self._health, self._sizer = shared.membership, shared.health, shared.sizer
         self.reservation = Reservation(
             key,
@@ -123,6 +117,7 @@ class JobRunner:
             try:
                 if pause_s is not None:
                     await self.reservation.pause(job, pause_s)
+                    await self._store_waits.compare_machines(job)
                     pause_s, began_at = None, clock.now()
                 is_adopted = job.is_inherited and await self._inherit(job)
                 if not await job.prepare():
@@ -524,12 +519,13 @@ class JobRunner:
             raise InputError(str(error))
         if self._private and (remedy := lasting_cause(error)):  # in writing the ledger
             raise RefusedError(f"refused: {error}. {remedy}")
-        if isinstance(error, Failure) and cause == "limit":
-            self._exclude_limited(job, error)
+        if isinstance(error, Failure) and cause == "limit" and self._exclude_limited(job, error):
             return 0.0
-        if self._is_of_store(job, error):
-            return self._wait_for_store(job, error, names, worked_at)
+        if self._store_waits.takes(job, error):
+            return self._store_waits.pause_after(job, error, names, worked_at)
         job.failed(cause, str(error))
+        if isinstance(error, Failure) and error.files == "full":
+            job.lacks_room(error)
         retries = len(job.causes)
         if isinstance(error, Failure) and not self._private and cause in ("crash", "link"):
             job.blamed.update(error.culprits[:1])
@@ -562,60 +558,25 @@ class JobRunner:
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)
         return min(0.05 * 2.0**slow, longest_s) if cause != "crash" and slow > 1 else 0.0
 
-    def _is_of_store(self, job: Job, error: AttemptError) -> bool:
-        """Tell whether an attempt has failed because its files' place is full or out of reach.
-
-        Outside a store that counts only once some attempts in a row have met it, and on the nodes'
-        own disks once copies have made way and spares have been tried.
-        """
-        cluster = self._cluster
-        if isinstance(error, UnavailableError):
-            is_of_all = is_full_disk(error.__cause__) or not is_of_one_file(error)
-            return bool(cluster.store) and is_of_all
-        if self._private or not (isinstance(error, Failure) and error.files):
-            return False
-        if cluster.store and cluster.shares_shards:
-            return True
-        tries = _TRIES_OF_A_FOLDER if cluster.shares_shards else _TRIES_OF_OWN_DISKS
-        self._has_lacked_files |= job.causes.count("resource") >= tries
-        return self._has_lacked_files
-
-    def _wait_for_store(
-        self, job: Job, error: AttemptError, names: set[str], worked_at: float
-    ) -> float:
-        """Record only the first such failure in a row, so none ends a job. Return the pause."""
-        failure, now = error if isinstance(error, Failure) else None, clock.now()
-        settle_s = self._timeouts.settle_s
-        self._store_failures = self._store_failures + 1 if job.causes else 1
-        is_full = failure is not None and failure.files == "full"
-        has_ledger = is_full or not self._cluster.store
-        if has_ledger and job.go_without_saves(max(now - worked_at, settle_s / 2)):
-            until = "there is room" if is_full else "their folder is back"
-            job.failed("resource", f"{error}. {_WITHOUT_SAVES.format(until)}")
-            self._store_failures = 0  # If the ledger has no room either, that is news.
-            return 0.0
-        if self._store_failures == 1:
-            place = "store" if self._cluster.store else "shard folder"
-            job.failed("resource", f"{error}. The job waits for the {place}")
-        if failure and not (is_full or self._membership.is_lease_overdue):  # Others may reach it.
-            for message in self._health.failed(failure, names, now, job.key, worked_at):
-                job.announce("set_aside", message)
-        # Trying the ledger costs nothing, but files are written only after the work is done again.
-        longest_s = settle_s * (30 if failure else 1)
-        return min(0.05 * 2.0 ** min(self._store_failures, MAX_RETRIES), longest_s)
-
     def _is_confirmed(self, error: DigestMismatchError, names: set[str], retries: int) -> bool:
         """Tell whether wholly other machines have got the same, so that none of them is faulty."""
         self._dissenters = self._dissenters if retries > 1 else {}
         return self._dissenters.setdefault(error.finding, names).isdisjoint(names)
 
-    def _exclude_limited(self, job: Job, failure: Failure) -> None:
-        """A machine that has met a limit gets no second attempt. Others may have no such limit."""
+    def _exclude_limited(self, job: Job, failure: Failure) -> bool:
+        """A machine that has met a limit gets no second attempt. Others may have no such limit.
+
+        False if it is a shared folder that takes no files from any machine.
+        """
         machines = self._membership.having("ready")
         for machine in machines:
             if machine.name in failure.culprits:
                 job.limited[machine.hello.instance], job.limited_at = str(failure), clock.now()
         is_common = job.causes.count("limit") >= _MAX_LIMITS
         if is_common or all(map(job.limit_on, machines)):
+            if failure.files and self._cluster.shares_shards:
+                job.forget_limits()
+                return False
             raise RefusedError(f"refused: {failure}")
         job.failed("limit", f"{failure}. This job goes on without {listing(failure.culprits)}")
+        return True

@@ -55,7 +55,7 @@ from qshard.storage.ledger import (
     StoreLedger,
     UnavailableError,
     WitnessedLedger,
-    is_of_one_file,
+    is_answering,
 )
 from qshard.storage.shard_owner import UNSHARED, find_owner
 from qshard.storage.store.opening import open_store, require_store
@@ -130,6 +130,7 @@ class CoordinatorProcess:
         self._supervisors = SupervisorLinks(settings.cluster, self._witnesses)
         self._alarm: Alarm | None = None
         self._owner = UNSHARED
+        self._led_ledger: Ledger | None = None
         self._proof: SharingProof | None = None
         self._leading: tuple[Membership, CallHandler] | None = None
 
@@ -237,7 +238,7 @@ class CoordinatorProcess:
         """Renew the lease, and do a leader's duties once `first` has ended."""
         election, membership = self._election, Membership(self._timeouts, self._heard_at)
         membership.listening_since = max(self._started_at, election.known_since)
-        membership.expected = election.last_reach
+        membership.expected, self._led_ledger = election.last_reach, ledger
         membership.on_leaving = self._roll_call.note_end
         handler = CallHandler(
             self._settings,
@@ -517,10 +518,18 @@ class CoordinatorProcess:
                 elsewhere = isinstance(call, calls.Watch)  # Only one run's folder is forbidden.
             if isinstance(error, NotYetError) or (elsewhere and not self._settings.private):
                 # The lease may be renewed all the while, so only this call meets the trouble.
-                is_of_run = isinstance(error, UnavailableError) and is_of_one_file(error)
+                is_of_run = isinstance(error, UnavailableError) and not self._trouble
+                is_of_run = is_of_run and await self._reaches_ledger()
                 trouble = self._trouble or str(error) * is_of_run
                 return calls.Standby(str(error), trouble, is_of_run and not self._trouble)
             return calls.Error.of(error)
+
+    async def _reaches_ledger(self) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._timeouts.silence_s / 2):
+                ledger = self._led_ledger
+                return ledger is not None and await asyncio.to_thread(is_answering, ledger)
+        return False
 
     async def _exit_after_first(self, *coroutines: Coroutine[Any, Any, None]) -> NoReturn:
         """The others do not get another turn, so they say nothing more in a term that is over."""

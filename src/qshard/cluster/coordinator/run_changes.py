@@ -28,7 +28,7 @@ from qshard.storage.ledger import (
     DamagedError,
     FencedError,
     UnavailableError,
-    is_of_one_file,
+    is_answering,
 )
 from qshard.storage.names import RunName
 from qshard.storage.retention import Retention
@@ -315,8 +315,8 @@ class RunChanges:
                 found.append(Run(self._runs.log_of(name)).retention())
         except (InputError, DamagedError):
             pass
-        except UnavailableError as error:
-            if not is_of_one_file(error):
+        except UnavailableError:
+            if not (self._runs.ledger and is_answering(self._runs.ledger)):
                 raise
         return found
 

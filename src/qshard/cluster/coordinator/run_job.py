@@ -1,6 +1,7 @@
 """A job that has a run in the ledger. Clients hear of a step only from here, after its commit."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.planner_version import planner_version_of, require_planner
+from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Round
@@ -27,7 +29,7 @@ from qshard.rank.loss_terms import StoredVector
 from qshard.storage import history
 from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.directory import RunFolder
-from qshard.storage.disk import is_full_disk, names_a_full_disk
+from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import DamagedError, FencedError, Log, UnavailableError
 from qshard.storage.manifest import Activity, RunEntry, progress_of
 from qshard.storage.retention import CHECKPOINT
@@ -42,9 +44,9 @@ T = TypeVar("T")
 _RunChange: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
 
 _OPERATIONS_PER_WRITE = 3
-_PAGE_S = 0.1
-"""The time that is allowed for writing one page of history again."""
 _COPIED = "the files that were missing or damaged were copied from other machines"
+
+log = logging.getLogger(__name__)
 
 
 def _folder_log(name: str) -> Log:
@@ -87,6 +89,8 @@ class RunJob(Job):
         """Whether the last leader had read the stored files."""
         self._unread, self._has_tried_copies = "", False
         """Why ranks could not load the vectors, and whether copies have since been put in place."""
+        self._may_be_intact = self._are_targets_unread = False
+        """Whether they have only failed to read them, and whether other runs' are in doubt."""
         self._lacks_copies = False
         self._full_disks: Sequence[str] = ()
         """The machines on which copies must make way for the next save."""
@@ -190,11 +194,18 @@ class RunJob(Job):
 
     def failed(self, cause: orders.Cause, message: str) -> None:
         super().failed(cause, message)
+        self._are_targets_unread |= cause == "stored"
         if cause == "stored" and self.procedure.loads_vectors:
             self._unread = message
-        if cause == "resource" and names_a_full_disk(message):
-            named = [name for name in self.machines if message.startswith(f"{name}: ")]
-            self._full_disks = self.machines if named and self.causes.count(cause) > 1 else named
+
+    def doubt_files(self, failure: Failure) -> None:
+        self._are_targets_unread = True
+        if self.procedure.loads_vectors:
+            self._unread, self._may_be_intact = str(failure), True
+
+    def lacks_room(self, failure: Failure) -> None:
+        named = [name for name in self.machines if str(failure).startswith(f"{name}: ")]
+        self._full_disks = self.machines if named and self.causes.count("resource") > 1 else named
 
     def launched(self, message: str) -> None:
         super().launched(message)
@@ -249,7 +260,7 @@ class RunJob(Job):
         if not self._holds_run:
             await self._take_run(None)  # The last leader may have finished it since it was read.
         if not self._has_checked_copies:
-            for fault in await self.read(Run.restore_copies, _PAGE_S * self.entry.steps.pages):
+            for fault in await self.read(Run.restore_copies):
                 self.announce("repaired", f"{fault}. It was written again")
         self._has_checked_copies = True
         if self.load.plan_hash != (plan_hash := self.entry.spec.plan):
@@ -306,8 +317,7 @@ class RunJob(Job):
         if from_audit:
             await self._take_run(None)
             await self.acknowledge(request)
-            pages_s = _PAGE_S * self.entry.steps.pages
-            return await self.write(lambda run, _: run.return_to_audit(queued), pages_s)
+            return await self.write(lambda run, _: run.return_to_audit(queued))
         self._before_change = self.entry if new_plan or is_resized else None
         if new_plan is None:
             await self.acknowledge(request)
@@ -416,15 +426,21 @@ class RunJob(Job):
         await (await self.prune_files()).wait(self.context.ledger_s)
 
     async def read(self, reading: Callable[[Run], T], extra_s: float = 0.0) -> T:
+        """Use the run in its thread. The deadline begins anew with each of many objects."""
         future = asyncio.get_running_loop().run_in_executor(self._writer, reading, self._run)
+        limit_s = _OPERATIONS_PER_WRITE * self.context.ledger_s + extra_s
         try:
-            async with asyncio.timeout(_OPERATIONS_PER_WRITE * self.context.ledger_s + extra_s):
-                return await future
-        except TimeoutError:
-            # The thread is lost, and only a new coordinator can fence out what it may yet write.
-            raise FencedError("an access to the ledger hangs, so this coordinator ends") from None
+            while not future.done():
+                progress = self._run.progress
+                await asyncio.wait([future], timeout=limit_s)
+                if not future.done() and self._run.progress == progress:
+                    # The thread is lost, and only a new coordinator can fence out its writes.
+                    raise FencedError("an access to the ledger hangs, so this coordinator ends")
+            return future.result()
         except OSError as error:
             raise UnavailableError(f"the ledger failed: {error}") from error
+        finally:
+            future.cancel()
 
     async def write(self, change: _RunChange, extra_s: float = 0.0) -> None:
         """One change to the run. Then publishes all that is new, whichever write brought it."""
@@ -446,7 +462,7 @@ class RunJob(Job):
             for time in ours:
                 del self._unrecorded[time]
         if progress_of(self.entry) != progress_of(before):
-            self.causes, self._has_tried_copies = [], False
+            self.causes, self.waits, self._has_tried_copies = [], 0, False
         for step in steps:
             self.publish(records.committed_of(step))
         for event in recorded:
@@ -463,8 +479,13 @@ class RunJob(Job):
             if not any(event.kind == "damaged" and event.step == self.step for event in events):
                 return False
         problems = []
-        for saved in vectors:
-            problems += await store.check(self.run, saved.state, self.goal.repair_only)
+        try:
+            for saved in vectors:
+                problems += await store.check(self.run, saved.state, self.goal.repair_only)
+        except Failure as failure:
+            if not (failure.files and procedure.has_steps_left):
+                raise
+            log.warning("%s goes on, since its steps load no files: %s", self.run, failure)
         for problem in problems:
             self.announce("damaged", problem)
         states = [saved.state for saved in vectors]
@@ -474,20 +495,26 @@ class RunJob(Job):
         return bool(problems) and not (procedure.has_steps_left and self.goal.save_state == "never")
 
     async def _replace_unread_files(self) -> None:
-        """Go on from intact copies. Without them, or if they have failed too, from the start."""
-        homes, states = (
-            self.context.store.homes,
-            (each.state for each in self.entry.vectors.values()),
-        )
-        may_copy = homes and self.entry.vectors and not self._has_tried_copies
-        if homes and may_copy and await homes.repair(self.run, files_of_states(*states)):
+        """Go on from the files or their copies, if these are intact. Otherwise from the start.
+
+        Files that ranks have found wrong get only one more try.
+        """
+        store, states = self.context.store, [each.state for each in self.entry.vectors.values()]
+        may_retry = states and (self._may_be_intact or not self._has_tried_copies)
+        if (
+            store.homes
+            and may_retry
+            and await store.homes.repair(self.run, files_of_states(*states))
+        ):
             self.announce("damaged", self._unread)
             self.announce("repaired", _COPIED)
             self._has_tried_copies = True
+        elif not store.homes and may_retry and await store.mend(self.run, states, digests=True):
+            self._has_tried_copies |= not self._may_be_intact
         else:
             self.announce("damaged", f"{self._unread}. The state is computed again from the start")
             self.procedure.files_are_damaged = True
-        self._unread = ""
+        self._unread, self._may_be_intact = "", False
 
     async def _refuse_a_wrong_plan(self) -> None:
         spec, plan = self.entry.spec, self.load.plan

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from qshard.cluster.protocol import records
 from qshard.cluster.protocol.status import JobStatus
 from qshard.errors import InputError
-from qshard.storage.ledger import DamagedError, Ledger, UnavailableError, is_of_one_file
+from qshard.storage.ledger import DamagedError, Ledger, UnavailableError, is_answering
 from qshard.storage.names import is_taken
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import clock
@@ -123,7 +123,7 @@ class RunList:
                 if status:
                     self._runs[name] = status
 
-    def _read(self, name: str) -> tuple[int | None, JobStatus | None]:
+    def _read(self, name: str, has_failed: bool = False) -> tuple[int | None, JobStatus | None]:
         newest = None
         try:
             log = self._ledger.run_log(name)
@@ -131,9 +131,11 @@ class RunList:
             if not is_taken(log):
                 return newest, None
             entry = RunView(log).entry
-        except UnavailableError as error:
-            if not is_of_one_file(error):
+        except UnavailableError:
+            if not is_answering(self._ledger):
                 raise
+            if not has_failed:
+                return self._read(name, has_failed=True)
             return None, JobStatus(name, "failed")  # Without a number it is read again.
         except (InputError, DamagedError) as error:
             if isinstance(error, NoSuchRunError) and name in self._deleting:

@@ -28,7 +28,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.orders import Load, NoteDrain
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
-from qshard.storage.ledger import FencedError, UnavailableError, is_of_one_file
+from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.wire import clock
 
 _CONCLUDE_TRIES = 3
@@ -307,9 +307,7 @@ class Scheduler:
         try:
             await self._run_to_rest(job, runner)
         except UnavailableError as error:
-            if not (
-                job.outlives_refusal and is_of_one_file(error) and await self._reaches_ledger()
-            ):
+            if not (job.outlives_refusal and await self._reaches_ledger()):
                 raise
             log.error("run %s waits in the queue: %s", job.run, error)
             self.unreadable.add(job.run)

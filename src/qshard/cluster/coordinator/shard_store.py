@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import NoReturn
 
@@ -36,6 +36,29 @@ class _AnyAnswer(Round):
     def hear(self, machine: Machine, answer: orders.NodeAnswer) -> None:
         self.awaited.clear()
         super().hear(machine, answer)
+
+
+class _AllAnswers(Round):
+    """A round that no failure settles, since the other machines' answers still count."""
+
+    def __init__(self, machines: Iterable[Machine], job: str) -> None:
+        self.failed: dict[Machine, orders.Failed] = {}
+        super().__init__(machines, job)
+
+    def hear(self, machine: Machine, answer: orders.NodeAnswer) -> None:
+        if isinstance(answer, orders.Failed) and self.awaited - {machine}:
+            machine.rounds.pop(self.ticket, None)
+            self.awaited.discard(machine)
+            self.failed[machine] = answer
+        else:
+            super().hear(machine, answer)
+
+
+def _without_verdict(machine: Machine, report: orders.Failed) -> Failure:
+    """Describe a check that all machines have failed, by one of them."""
+    if report.files:
+        return Failure("resource", f"{machine.name}: {report.message}", files="unreachable")
+    return diagnose([(machine.name, report)], str)
 
 
 class ShardStore:
@@ -141,31 +164,86 @@ class ShardStore:
         return list(held)
 
     async def check(self, run: str, state: StoredState, digests: bool) -> list[str]:
-        """Read every file, on many machines at once, and name those that are wrong."""
+        """Read every file, on many machines at once, and name those that are wrong.
+
+        A machine that fails is done without. If there can be no verdict, since the place is out of
+        reach, this raises a `Failure` that blames nobody.
+        """
         if self._is_private and await asyncio.to_thread(has_shards_elsewhere, Path(run)):
             return []
         machines = self._membership.machines
         if not (machines if self.is_shared else machines.keys() >= set(state.nodes)):
             await self._membership.await_quiet()
-        hung, is_watched = set[Machine](), not self._is_private
-        while True:
-            if self.homes:
-                shares, problems = await self._own_shares(self.homes, run, state, hung)
-            else:
-                shares, problems = self._shares(state, hung), []
+        if self.homes:
+            return await self._check_own_disks(self.homes, run, state, digests)
+        left_out: dict[Machine, orders.Failed] = {}
+
+        async def read(shards: Iterable[int], turn: int) -> tuple[list[str], dict[int, str]]:
+            return await self._read_shared(run, state, [*shards], digests, left_out, turn)
+
+        problems, unread = await read(range(state.shards), 0)
+        if not unread:
+            return problems
+        # They are damaged if they go on failing, on other machines too, while another is read.
+        others = [shard for shard in range(state.shards) if shard not in unread][:1]
+        until, turn = clock.now() + self._timeouts.silence_s, 0
+        while unread and clock.now() < until:
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            found, unread = await read([*unread], turn := turn + 1)
+            problems += found
+        if unread and state.shards > 1 and not (others and not (await read(others, turn))[1]):
+            message = f"{min(unread.values())}, and so are other files of that save"
+            raise Failure("resource", message, files="unreachable")
+        return [*problems, *unread.values()]
+
+    async def _read_shared(
+        self,
+        run: str,
+        state: StoredState,
+        shards: list[int],
+        digests: bool,
+        left_out: dict[Machine, orders.Failed],
+        turn: int,
+    ) -> tuple[list[str], dict[int, str]]:
+        """Have each of these files read once. Return what is wrong, and what was not read."""
+        problems, unread, is_watched = list[str](), dict[int, str](), not self._is_private
+        while shards:
+            present = self._membership.machines.values()
+            if present and (reports := [*map(left_out.get, present)]).count(None) == 0:
+                first, report = next((m, left_out[m]) for m in present)
+                if not all(each and each.cause == "stall" for each in reports):
+                    raise _without_verdict(first, report)
+                left_out.clear()  # The file server may be slow.
+                is_watched = False
+            shares = self._shares(state, shards, left_out.keys(), turn)
             round_ = await self._read(run, state, shares, digests, is_watched)
-            stalled = {each for each, report in round_.failures if report.cause == "stall"}
-            hung |= stalled
-            if not (stalled and is_watched):
+            left_out |= round_.failures
+            for machine, answer in round_.answers.items():
+                if answer:
+                    problems += [self._said_by(machine, each) for each in answer.problems]
+                    unread |= {n: self._said_by(machine, why) for n, why in answer.unread.items()}
+                    del shares[machine]
+            shards = sorted(shard for own in shares.values() for shard in own)
+        return problems, unread
+
+    async def _check_own_disks(
+        self, homes: Homes, run: str, state: StoredState, digests: bool
+    ) -> list[str]:
+        hung = set[Machine]()
+        while True:
+            shares, problems = await self._own_shares(homes, run, state, hung)
+            round_ = await self._read(run, state, shares, digests, is_watched=True)
+            if not round_.failures:
                 break
-            if self.is_shared and hung >= {*machines.values()}:  # The file server may be slow.
-                hung, is_watched = set(), False
-        if round_.failures:
-            raise diagnose([(each.name, report) for each, report in round_.failures], str)
+            if any(report.cause not in ("stall", "crash") for _, report in round_.failures):
+                raise diagnose([(each.name, report) for each, report in round_.failures], str)
+            hung |= dict(round_.failures).keys()
         for machine, answer in round_.answers.items():
-            prefix = "" if self._is_private else f"{machine.name}: "
-            problems += [prefix + problem for problem in answer.problems]
+            problems += [self._said_by(machine, problem) for problem in answer.problems]
         return problems
+
+    def _said_by(self, machine: Machine, problem: str) -> str:
+        return problem if self._is_private else f"{machine.name}: {problem}"
 
     async def mend(self, run: str, states: Iterable[StoredState], digests: bool) -> bool:
         """Replace missing or damaged files by their copies, and tell whether all are intact."""
@@ -182,7 +260,7 @@ class ShardStore:
         digests: bool,
         is_watched: bool,
     ) -> Round:
-        round_ = Round(shares, run)
+        round_ = _AllAnswers(shares, run)
         for machine, shards in shares.items():
             machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards), digests))
         watching = asyncio.create_task(self._fail_hung_disks(round_, is_watched))
@@ -190,6 +268,7 @@ class ShardStore:
             await await_setup(round_, self._timeouts)
         finally:
             watching.cancel()
+        round_.failures += round_.failed.items()
         return round_
 
     async def _fail_hung_disks(self, reading: Round, is_watched: bool) -> None:
@@ -209,18 +288,20 @@ class ShardStore:
             machine.channel.post(orders.ListRuns(round_.ticket))
         return round_
 
-    def _shares(self, state: StoredState, hung: set[Machine]) -> dict[Machine, list[int]]:
-        """Deal out the files of a shared folder."""
-        readers = [each for each in self._membership.machines.values() if each not in hung]
+    def _shares(
+        self, state: StoredState, shards: list[int], left_out: Container[Machine], turn: int
+    ) -> dict[Machine, list[int]]:
+        """Deal out the files of a shared folder. In the next `turn` each gets another reader."""
+        readers = [each for each in self._membership.machines.values() if each not in left_out]
         if not readers:
             raise RefusedError("no node is there to read the shard files. Start one")
         drained, shares = self._membership.drained, dict[Machine, list[int]]()
         readers = [m for m in readers if m.hello.slots and m.name not in drained] or readers
-        for shard in range(state.shards):
+        for shard in shards:
             # Its writer would find it even in a folder that only looks shared.
             writer = state.nodes[state.ownership.owner_of(shard)] if state.nodes else ""
-            turn = shard + (readers[shard % len(readers)].name == writer)
-            shares.setdefault(readers[turn % len(readers)], []).append(shard)
+            place = shard + (readers[shard % len(readers)].name == writer) + turn
+            shares.setdefault(readers[place % len(readers)], []).append(shard)
         return shares
 
     async def _own_shares(

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.cluster.etcd.database import only_deletes
-from qshard.storage.disk import BAD_DATA
+from qshard.storage.failures import sort_failure
 from qshard.storage.ledger import NOWHERE, HighWaterMark
 
 _METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT = range(1, 6)
@@ -57,7 +57,7 @@ class WriteAheadLog:
                     self._read_segments()
                 self.read_error = ""
             except OSError as error:
-                if error.errno not in BAD_DATA:
+                if sort_failure(error) != "bad":
                     raise
                 self.read_error = str(error)
         return self._high_water

@@ -8,7 +8,7 @@ import math
 import os
 import socket
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -30,13 +30,13 @@ from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
-from qshard.storage.backends import shards_in_bucket
+from qshard.storage.backends import require_shard_place, shards_in_bucket
 from qshard.storage.directory import RunFolder
 from qshard.storage.ledger import UnavailableError, is_name
 from qshard.storage.names import RunName
 from qshard.storage.places import AnyPlace, place_of
 from qshard.storage.retention import collect_garbage
-from qshard.storage.shard_files import verify_shards
+from qshard.storage.shard_files import check_shared_shards, verify_shards
 from qshard.wire import clock
 from qshard.wire.addresses import WILDCARDS, local_address
 from qshard.wire.channel import Channel, connect
@@ -57,6 +57,7 @@ _LONGEST_REDIAL_S = 0.5
 _LEAVING_POLL_S = 0.05
 _STAY_HEARTBEATS = 3
 _NOT_NAMED = "no coordinator names this one any more"
+_CHECK = "the check of stored files"
 
 log = logging.getLogger(__name__)
 
@@ -361,10 +362,15 @@ class Agent:
             if order.ticket or order.seen != self._seen:
                 self._seen, self._record_ticket = order.seen, order.ticket or self._record_ticket
                 self._has_seen_more.set()
-        elif isinstance(order, orders.Check | orders.CollectGarbage):
-            self._in_background(self._check_or_collect(order))
+        elif isinstance(order, orders.Check):
+            self._in_background(self._check(order))
+        elif isinstance(order, orders.FindShards):
+            self._in_background(self._find_shards(order.ticket))
+        elif isinstance(order, orders.CollectGarbage):
+            self._in_background(self._remove(order))
         elif isinstance(order, orders.CopyOrder):
-            self._in_background(self._copy(order))
+            copying = self._copier.obey(order)
+            self._in_background(self._answer(order.ticket, copying, "a copy of stored files"))
         elif isinstance(order, orders.Stay):
             self._stay()
             fault_point("node.staying")
@@ -380,34 +386,39 @@ class Agent:
         self._background.add(task)
         task.add_done_callback(self._background.remove)
 
-    async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
-        if isinstance(order, orders.Check):
-            fault_point("shard.checking")
-            note = partial(self._read_runs.append, order.run)
-            read = partial(
-                verify_shards,
-                state=order.state,
-                shards=order.shards,
-                on_progress=note,
-                digests=order.digests,
-            )
-            try:
-                faults = await self._in_folder(order.run, read)
-            except Exception as error:  # Such as a lack of memory. The leader waits for an answer.
-                self._tell_leader(failure_of(error, order.ticket, "the check of stored files"))
-            else:
-                self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
-        else:
-            fault_point("shard.collecting")
-            self._copier.remember(order)
-            spared = await self._collect_in_turn(order)
-            self._tell_leader(orders.Checked(order.ticket, spared=tuple(spared)))
+    async def _check(self, order: orders.Check) -> None:
+        fault_point("shard.checking")
+        cluster, note = self._settings.cluster, partial(self._read_runs.append, order.run)
 
-    async def _copy(self, order: orders.CopyOrder) -> None:
+        def read(place: AnyPlace) -> orders.Checked:
+            what = place, order.state, order.shards, note, order.digests
+            if not (cluster.shares_shards or self._settings.private):
+                return orders.Checked(order.ticket, tuple(map(str, verify_shards(*what))))
+            faults = check_shared_shards(*what, partial(require_shard_place, cluster))
+            unread = {each.shard: str(each) for each in faults if each.kind == "unreadable"}
+            problems = tuple(str(each) for each in faults if each.shard not in unread)
+            return orders.Checked(order.ticket, problems, unread=unread)
+
+        await self._answer(order.ticket, self._in_folder(order.run, read), _CHECK)
+
+    async def _find_shards(self, ticket: int) -> None:
+        def find(_: AnyPlace) -> orders.Checked:
+            require_shard_place(self._settings.cluster)
+            return orders.Checked(ticket)
+
+        await self._answer(ticket, self._in_folder("", find), _CHECK)
+
+    async def _remove(self, order: orders.CollectGarbage) -> None:
+        fault_point("shard.collecting")
+        self._copier.remember(order)
+        spared = await self._collect_in_turn(order)
+        self._tell_leader(orders.Checked(order.ticket, spared=tuple(spared)))
+
+    async def _answer(self, ticket: int, work: Awaitable[orders.NodeAnswer], what: str) -> None:
         try:
-            self._tell_leader(await self._copier.obey(order))
+            self._tell_leader(await work)
         except Exception as error:  # Such as a lack of memory. The leader waits for an answer.
-            self._tell_leader(failure_of(error, order.ticket, "a copy of stored files"))
+            self._tell_leader(failure_of(error, ticket, what))
 
     async def _collect_in_turn(self, order: orders.CollectGarbage) -> list[str]:
         return await self._in_folder(order.run, lambda _: self._collect(order))
@@ -447,7 +458,7 @@ class Agent:
         self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
 
     async def _note_lease(self, order: orders.NoteLease) -> None:
-        note = partial(order.owner.note_lease, self._settings.shard_folder(""), order.number)
+        note = partial(order.owner.note_if_mounted, self._settings.shard_folder(""), order.number)
         is_noted = await asyncio.get_running_loop().run_in_executor(self._lease_thread, note)
         self._tell_leader(orders.Checked(order.ticket, () if is_noted else ("overtaken",)))
 

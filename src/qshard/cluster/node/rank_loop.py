@@ -40,9 +40,10 @@ from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import CheckpointReply, Operate, Step
 from qshard.rank.trace import tracing
 from qshard.rank.worker import Worker
-from qshard.storage.backends import require_mounted, shards_in_bucket
+from qshard.storage.backends import require_shard_place, shards_in_bucket
 from qshard.storage.directory import require_same_run
 from qshard.storage.ledger import checked_name
+from qshard.storage.shard_files import ShardsDamagedError, saving
 
 PROGRESS_WORDS = 8
 """Shared with the job server: a progress count, then the awaited ranks plus one, then zeros."""
@@ -161,7 +162,13 @@ class Rank:
         return None
 
     def _store_in(self, folder: str) -> CheckpointStore:
-        return CheckpointStore(self._worker, self._mesh, self._shard_folder / checked_name(folder))
+        place = self._shard_folder / checked_name(folder)
+        return CheckpointStore(self._worker, self._mesh, place, self._require_place)
+
+    def _require_place(self) -> None:
+        """Look for a shared folder's label. A bucket that is not there takes no files anyway."""
+        if (cluster := self._setup.settings.cluster).shard_folder:
+            require_shard_place(cluster)
 
     def _take_over(self, order: orders.TakeState) -> None:
         cluster = self._setup.settings.cluster
@@ -241,13 +248,12 @@ class Rank:
         self._shard_folder = (
             shards_in_bucket(self._setup.settings.cluster, self._launch.run) or folder
         )
-        inode, cluster = self._launch.inode, self._setup.settings.cluster
-        if self._launch.run:  # Or its saved files would pass for lost.
-            require_mounted(cluster)
+        inode = self._launch.inode
 
+        @saving()
         def require_folder() -> None:
             require_same_run(folder.parent, inode)
-            require_mounted(cluster)
+            self._require_place()
 
         operations = {kind: procedure.operate for kind, procedure in KINDS.items()}
         settings = self._setup.settings
@@ -283,7 +289,11 @@ class Rank:
             self._plan_hash,
         )
         with tracing(mesh, worker.stopwatch, worker.timeline, *names):
-            report = worker.handle(request, work.is_recorded, work.checksum)
+            try:
+                report = worker.handle(request, work.is_recorded, work.checksum)
+            except ShardsDamagedError:
+                self._require_place()  # Without it, files only seem to be missing.
+                raise
         self._estimator.end()
         if self._gauge_writer:
             self._gauge_writer.write_if_due()

@@ -43,8 +43,8 @@ Cause: TypeAlias = Literal[
 
 A "resource" such as disk space may come back. A "limit" or permission stays as it is.
 """
-FileTrouble: TypeAlias = Literal["", "full", "unreachable"]
-"""What was wrong with the place of saved amplitudes, if an attempt failed for that."""
+FileTrouble: TypeAlias = Literal["", "full", "unsaved", "unreachable"]
+"""What was wrong with the place of saved amplitudes: no room, or a write or a read has failed."""
 
 
 class _NodeMessage(Struct, frozen=True, eq=False, tag=True):
@@ -335,6 +335,12 @@ class Check(_NodeMessage, frozen=True):
     digests: bool = False
 
 
+class FindShards(_NodeMessage, frozen=True):
+    """Fail unless the machine finds the place that all share for amplitudes."""
+
+    ticket: int
+
+
 class CollectGarbage(_NodeMessage, frozen=True):
     """Remove the shard files that nothing needs."""
 
@@ -597,12 +603,14 @@ class Complied(_NodeMessage, frozen=True):
 
 
 class Checked(_NodeMessage, frozen=True):
-    """Answers `Check`, `CollectGarbage`, `NoteLease` and `Record`."""
+    """Answers `Check`, `FindShards`, `CollectGarbage`, `NoteLease` and `Record`."""
 
     ticket: int
     problems: tuple[str, ...] = ()
     spared: tuple[str, ...] = ()
     """The attempts that were not removed, because another cluster may need them."""
+    unread: dict[int, str] = {}
+    """By shard, why a file could not be read. That is no verdict on it."""
 
 
 class Listed(_NodeMessage, frozen=True):
@@ -645,7 +653,9 @@ RankStage: TypeAlias = IdleStage | StandBy | GiveState | TakeState | Relink | Sa
 HandoverOrder: TypeAlias = DescribeLaunch | Vouch | Hold | PauseAt | RankStage
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads | HandoverOrder
 CopyOrder: TypeAlias = TakeStock | FetchFiles | Discard
-_FileOrder: TypeAlias = Check | CollectGarbage | CopyOrder | NoteLease | ListRuns | Record
+_FileOrder: TypeAlias = (
+    Check | FindShards | CollectGarbage | CopyOrder | NoteLease | ListRuns | Record
+)
 _Departure: TypeAlias = Stay | NoteDrain
 Order: TypeAlias = (
     JobOrder

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 from qshard.errors import InputError
 from qshard.storage.disk import disk_access
+from qshard.storage.failures import RequestError, sort_failure
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import BUCKET_SCHEME
 
@@ -20,23 +21,10 @@ Send: TypeAlias = Callable[[str, dict[str, Any]], dict[str, Any]]
 """Makes one request of S3's interface, by boto3's names. It may raise any `OSError`."""
 
 TRIES = 4
-_FIRST_PAUSE_S = 0.05
-_PASSING = HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.CONFLICT, HTTPStatus.TOO_MANY_REQUESTS
+_FIRST_PAUSE_S, _MOST_DOUBLINGS = 0.05, 4
+_TRIES_OF_A_DOUBTED_KEY = 16
+"""With their pauses they take about 5 s."""
 _RACERS, _RACES = 4, 3
-
-
-class RequestError(OSError):
-    """A request has failed. Without a `status` no reply came, and it may still take effect."""
-
-    def __init__(self, message: str, status: int = 0, code: str = "") -> None:
-        super().__init__(message)
-        self.status, self.code = status, code
-
-    @property
-    def is_refusal(self) -> bool:
-        """Whether the same request would fail again."""
-        is_callers = self.status // 100 in (3, 4) or self.status == HTTPStatus.NOT_IMPLEMENTED
-        return is_callers and self.status not in _PASSING and self.code != "RequestTimeout"
 
 
 class Stored(NamedTuple):
@@ -53,21 +41,53 @@ class Bucket:
     """The objects under `s3://BUCKET/PREFIX`, by their keys within it.
 
     Any method may raise `UnavailableError`. It first repeats a request that has failed.
+    `at_once` is the number of threads that may share the reading of many small objects.
     """
 
-    def __init__(self, url: str, send: Send, sleep: Callable[[float], None] = time.sleep) -> None:
-        self.url, self._send, self._sleep = url, send, sleep
+    def __init__(
+        self, url: str, send: Send, sleep: Callable[[float], None] = time.sleep, at_once: int = 1
+    ) -> None:
+        self.url, self._send, self._sleep, self.at_once = url, send, sleep, at_once
+        self._rotten: dict[str, str] = {}
+        """The ETags of the objects that the server has been found not to hand out."""
         self._name, _, self._prefix = f"{url}/".removeprefix(BUCKET_SCHEME).partition("/")
 
-    def get(self, key: str) -> Stored | None:
+    def get(self, key: str, tries: int = TRIES) -> Stored | None:
         with disk_access("read", self.locate(key)):
             try:
-                reply = self._repeat("get_object", Key=self._prefix + key)
+                reply = self._repeat("get_object", tries, Key=self._prefix + key)
             except RequestError as error:
-                if error.code == "NoSuchKey":
+                if sort_failure(error) == "absent":
                     return None
                 raise
         return Stored(reply["Body"], reply["ETag"])
+
+    def get_beside(self, key: str, *others: str) -> Stored | None:
+        """Read an object. One that keeps failing, while one of the `others` answers, is rotten.
+
+        A server with checksums of its own hands out no damaged bytes, and answers as it does under
+        too much load. A rotten object is returned empty, with the ETag of its listing.
+        """
+        tries = TRIES
+        for attempt in range(_TRIES_OF_A_DOUBTED_KEY):
+            try:
+                return self.get(key, tries)
+            except UnavailableError as error:
+                cause = error.__cause__
+                has_answered = isinstance(cause, RequestError) and cause.status
+                if not has_answered or sort_failure(error) != "unavailable":
+                    raise
+                if not any(map(self._answers, others)):
+                    raise
+            if key in self._rotten and self._rotten[key] == self._listed_etag(key):
+                break
+            self.pause(attempt)
+            tries = 1
+        etag = self._rotten[key] = self._listed_etag(key)
+        return Stored(b"", etag)
+
+    def was_rotten(self, key: str) -> bool:
+        return key in self._rotten
 
     def put(self, key: str, data: bytes | bytearray) -> None:
         """Store an object. It may land again later, so a key must always get the same data."""
@@ -87,7 +107,7 @@ class Bucket:
                 return str(self._repeat("put_object", tries, **request)["ETag"])
             except RequestError as error:
                 has_lost = error.status in (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.CONFLICT)
-                if has_lost or error.code == "NoSuchKey":
+                if has_lost or sort_failure(error) == "absent":
                     return None
                 raise
 
@@ -123,8 +143,8 @@ class Bucket:
         return f"{self.url}/{key}"
 
     def pause(self, attempt: int) -> None:
-        """Wait before the try after this one, for a random time that doubles with each."""
-        self._sleep(random.uniform(0, _FIRST_PAUSE_S * 2**attempt))
+        """Wait before the try after this one, for a random time that at first doubles."""
+        self._sleep(random.uniform(0, _FIRST_PAUSE_S * 2 ** min(attempt, _MOST_DOUBLINGS)))
 
     def require_atomic_writes(self) -> None:
         """Refuse a server on which two conditional writes can both win.
@@ -148,7 +168,7 @@ class Bucket:
             if self._repeat("get_bucket_versioning").get("Status") == "Enabled":
                 found.append("it keeps old versions, and so every entry that a step replaces")
         with suppress(RequestError):
-            for rule in self._repeat("get_bucket_lifecycle_configuration")["Rules"]:
+            for rule in self._repeat("get_bucket_lifecycle_configuration").get("Rules", ()):
                 chosen = rule.get("Filter", rule)
                 prefix = chosen.get("And", chosen).get("Prefix", "")
                 expires = rule.get("Expiration", {}).keys() & {"Days", "Date"}
@@ -156,6 +176,20 @@ class Bucket:
                 if expires and is_here and rule["Status"] == "Enabled":
                     found.append(f"its rule {rule.get('ID')!r} removes objects that runs need")
         return found
+
+    def _answers(self, key: str) -> bool:
+        try:
+            self.get(key)
+        except UnavailableError:
+            return False
+        return True
+
+    def _listed_etag(self, key: str) -> str:
+        """Find an object's ETag without reading it. It is empty if the listing has none."""
+        with disk_access("list", self.locate(key)):
+            page = self._repeat("list_objects_v2", Prefix=self._prefix + key)
+        etags = {each["Key"]: str(each["ETag"]) for each in page.get("Contents", ())}
+        return etags.get(self._prefix + key, "")
 
     def _race(self, racers: ThreadPoolExecutor, key: str, etag: str | None) -> str:
         """Have several write under one condition, and one more after them. Return the new ETag."""
@@ -191,15 +225,7 @@ class Bucket:
             try:
                 return send()
             except RequestError as error:
-                if error.is_refusal:
+                if sort_failure(error) != "unavailable":
                     raise
             self.pause(attempt)
         return send()
-
-
-def is_refusal(error: UnavailableError) -> bool:
-    """Tell whether a store has refused a request, so that waiting would not help."""
-    cause = error.__cause__
-    return (
-        cause.is_refusal if isinstance(cause, RequestError) else isinstance(cause, PermissionError)
-    )

@@ -13,6 +13,7 @@ from qshard.storage.ledger import (
     OTHER_IS_INTACT,
     STORE_LABEL,
     UnavailableError,
+    UnreadableError,
     checked_name,
     is_name,
 )
@@ -32,6 +33,7 @@ class BucketLog:
         self.damaged_copies: dict[int, str] = {}
         self.inode: int | None = None
         self._bucket, self._folder, self._head = bucket, folder, Head(bucket, heads)
+        self.reads_at_once = bucket.at_once
         self._objects, self._is_polled = f"{folder}/objects", is_polled
 
     def require_room(self) -> None:
@@ -68,6 +70,8 @@ class BucketLog:
         if first is not None and is_intact(name, first):
             return first
         copy = self._read(copy_key)
+        if first == copy == b"" and self._bucket.was_rotten(key):
+            raise UnreadableError(f"cannot read {self.locate(name)}, nor its copy")
         return first if copy is None else copy
 
     def sync_objects(self) -> None:
@@ -129,7 +133,8 @@ class BucketLog:
         return key, f"{key}.copy"
 
     def _read(self, key: str) -> bytes | None:
-        stored = self._bucket.get(key)
+        twin = key.removesuffix(".copy") if key.endswith(".copy") else f"{key}.copy"
+        stored = self._bucket.get_beside(key, twin, *self._head.keys)
         return stored.data if stored else None
 
 
@@ -158,7 +163,11 @@ class BucketStore:
                 etags[name].append(listed.etag)
         for name, now in etags.items():
             if name not in self._newest or self._newest[name][0] != now:
-                entries = Head(self._bucket, f"names/{name}").read()
+                try:
+                    entries = Head(self._bucket, f"names/{name}").read()
+                except UnavailableError:
+                    self.read_label()  # If that fails too, so would the other names.
+                    now, entries = [], {}  # Whoever reads the run is told why.
                 self._newest[name] = now, max(entries, default=-1)
         return {name: self._newest[name][1] for name in etags}
 

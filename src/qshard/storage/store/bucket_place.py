@@ -4,18 +4,23 @@ So there is no multipart upload, whose parts would be billed unseen if its write
 """
 
 import errno
+import itertools
 import logging
 import os
+import threading
+import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from io import RawIOBase
 from typing import TYPE_CHECKING, TypeVar
 
+from qshard.storage.failures import sort_failure
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.places import OnProgress, Write
-from qshard.storage.store.bucket import Bucket
+from qshard.storage.store.bucket import TRIES, Bucket
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -26,24 +31,33 @@ PIECE_BYTES = 8 << 20
 _AT_ONCE = 4
 """Requests for one file. With the piece in hand, they bound the memory that it takes."""
 _PROGRESS_S = 0.1
+_PATIENCES_OF_A_WRITE = 4
+"""Giving a write up costs the work that it was to save. A read is only made again."""
 
 log = logging.getLogger(__name__)
 
 
 class BucketPlace:
-    """A `FilePlace` in a bucket."""
+    """A `FilePlace` in a bucket. A file is given up once no piece has moved for `patience_s`."""
 
-    def __init__(self, bucket: Bucket, key: str) -> None:
-        self._bucket, self._key = bucket, key
+    def __init__(self, bucket: Bucket, key: str, patience_s: float = 0.0) -> None:
+        self._bucket, self._key, self._patience_s = bucket, key, patience_s
 
     def __str__(self) -> str:
         return self._bucket.locate(self._key)
 
     def __truediv__(self, name: str) -> "BucketPlace":
-        return BucketPlace(self._bucket, f"{self._key}/{name}".removesuffix("/"))
+        return BucketPlace(self._bucket, f"{self._key}/{name}".removesuffix("/"), self._patience_s)
 
-    def filling(self) -> AbstractContextManager[None]:
-        return nullcontext()
+    @contextmanager
+    def filling(self) -> Iterator[None]:
+        """An attempt that filled the bucket can never be committed, so its pieces go at once."""
+        try:
+            yield
+        except UnavailableError as error:
+            if sort_failure(error) == "full":
+                self.remove()
+            raise
 
     @contextmanager
     def writing(self, on_progress: OnProgress) -> Iterator[Write]:
@@ -53,7 +67,7 @@ class BucketPlace:
             nonlocal piece, count
             if len(sending) == _AT_ONCE:
                 _result_of(sending.popleft(), on_progress)
-            sending.append(threads.submit(self._bucket.put, _piece_key(self._key, count), piece))
+            sending.append(requests.begin(self._bucket.put, _piece_key(self._key, count), piece))
             piece, count = bytearray(), count + 1
 
         def write(data: memoryview) -> None:
@@ -64,7 +78,7 @@ class BucketPlace:
                 piece.extend(data[:room])
                 data = data[room:]
 
-        with _threads() as threads:
+        with _Requests(self._bucket, _PATIENCES_OF_A_WRITE * self._patience_s) as requests:
             yield write
             send()
             for request in sending:
@@ -72,15 +86,16 @@ class BucketPlace:
 
     @contextmanager
     def reading(self, on_progress: OnProgress) -> Iterator[RawIOBase]:
-        with _threads() as threads:
-            pieces = _result_of(threads.submit(self._bucket.listing, self._key), on_progress)
+        with _Requests(self._bucket, self._patience_s) as requests:
+            pieces = _result_of(requests.begin(self._bucket.listing, self._key), on_progress)
             if not pieces:
                 raise _missing(str(self))
             size_bytes = sum(piece.size for piece in pieces.values())
-            yield _PieceReader(self._bucket, self._key, size_bytes, threads, on_progress)
+            yield _PieceReader(self._bucket, self._key, size_bytes, requests, on_progress)
 
-    def names(self) -> list[str]:
-        return self._bucket.folders(self._key)
+    def names(self, on_progress: OnProgress = lambda: None) -> list[str]:
+        with _Requests(self._bucket, self._patience_s) as requests:
+            return _result_of(requests.begin(self._bucket.folders, self._key), on_progress)
 
     def remove(self) -> None:
         try:
@@ -92,6 +107,47 @@ class BucketPlace:
         """Do nothing, since a bucket has no empty folders."""
 
 
+class _Requests:
+    """The requests for one file. Those that fail are repeated one at a time, after random pauses.
+
+    So a server that asks for fewer requests gets fewer at once, until it takes them again.
+    """
+
+    def __init__(self, bucket: Bucket, patience_s: float) -> None:
+        self._bucket, self._patience_s = bucket, patience_s
+        self._threads, self._turn = ThreadPoolExecutor(_AT_ONCE), threading.Lock()
+        self._moved_at, self._is_over = time.monotonic(), False
+
+    def __enter__(self) -> "_Requests":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._is_over = True
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    def begin(self, request: Callable[..., T], *arguments: object) -> Future[T]:
+        return self._threads.submit(self._insist, partial(request, *arguments))
+
+    def _insist(self, request: Callable[[], T]) -> T:
+        began_at = time.monotonic()
+        with ExitStack() as held:
+            for attempt in itertools.count():
+                try:
+                    result = request()
+                    break
+                except UnavailableError as error:
+                    if sort_failure(error) != "unavailable":
+                        raise
+                    if not attempt:
+                        held.enter_context(self._turn)
+                    idle_s = time.monotonic() - max(began_at, self._moved_at)
+                    if self._is_over or idle_s >= self._patience_s:
+                        raise
+                self._bucket.pause(TRIES + attempt)
+            self._moved_at = time.monotonic()
+        return result
+
+
 class _PieceReader(RawIOBase):
     """Reads a file's pieces, and fetches those ahead of the one in hand."""
 
@@ -100,11 +156,11 @@ class _PieceReader(RawIOBase):
         bucket: Bucket,
         key: str,
         size_bytes: int,
-        threads: ThreadPoolExecutor,
+        requests: _Requests,
         on_progress: OnProgress,
     ) -> None:
         self._bucket, self._key, self._size_bytes = bucket, key, size_bytes
-        self._threads, self._on_progress = threads, on_progress
+        self._requests, self._on_progress = requests, on_progress
         self._offset = 0
         self._pieces: dict[int, Future[bytes]] = {}
 
@@ -132,22 +188,13 @@ class _PieceReader(RawIOBase):
             self._pieces.pop(unwanted).cancel()
         for wanted in ahead:
             if wanted not in self._pieces:
-                self._pieces[wanted] = self._threads.submit(self._fetch, wanted)
+                self._pieces[wanted] = self._requests.begin(self._fetch, wanted)
         return _result_of(self._pieces[number], self._on_progress)
 
     def _fetch(self, number: int) -> bytes:
         if (stored := self._bucket.get(key := _piece_key(self._key, number))) is None:
             raise _missing(self._bucket.locate(key))
         return stored.data
-
-
-@contextmanager
-def _threads() -> Iterator[ThreadPoolExecutor]:
-    threads = ThreadPoolExecutor(_AT_ONCE)
-    try:
-        yield threads
-    finally:
-        threads.shutdown(wait=False, cancel_futures=True)
 
 
 def _result_of(request: Future[T], on_progress: OnProgress) -> T:

@@ -51,6 +51,7 @@ class Head:
 
     def __init__(self, bucket: Bucket, folder: str) -> None:
         self._bucket, self._key, self._copy_key = bucket, f"{folder}/{HEAD}", f"{folder}/{COPY}"
+        self.keys = self._key, self._copy_key
         self._head: _Version | None = None
         self._copy: _Version | None = None
         """As they were last seen, so that a writer need not read before each entry."""
@@ -95,7 +96,7 @@ class Head:
 
     def close(self) -> None:
         """Drop the entries, and shut out every writer for good."""
-        for key in self._key, self._copy_key:
+        for key in self.keys:
             self._bucket.put(key, CLOSED)
 
     def locate(self, number: int) -> str:
@@ -151,7 +152,8 @@ class Head:
         return _Version(entries, etag) if etag else None
 
     def _fetch(self, key: str) -> _Version:
-        if (stored := self._bucket.get(key)) is None:
+        other = self._copy_key if key == self._key else self._key
+        if (stored := self._bucket.get_beside(key, other)) is None:
             return _Version({})
         if not is_intact(key, stored.data):
             return _Version({}, stored.etag, is_closed=stored.data == CLOSED)

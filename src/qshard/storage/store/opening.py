@@ -6,11 +6,14 @@ from importlib.util import find_spec
 from pathlib import Path
 
 from qshard.errors import InputError
+from qshard.storage.failures import sort_failure
 from qshard.storage.ledger import STORE_LABEL, StoreLedger, UnavailableError
-from qshard.storage.store.bucket import Bucket, is_refusal
+from qshard.storage.store.bucket import Bucket
 from qshard.storage.store.bucket_ledger import BucketStore
 from qshard.storage.store.folder import FolderStore
 from qshard.wire.cluster_file import Store, Timeouts
+
+_READS_AT_ONCE = 16
 
 log = logging.getLogger("qshard.api")
 
@@ -21,7 +24,7 @@ def open_bucket(url: str, timeout_s: float) -> Bucket:
         raise InputError(f"{url} needs boto3. Install it with: pip install 'qshard[s3]'")
     from qshard.storage.store import s3
 
-    return Bucket(url, partial(s3.send, timeout_s))
+    return Bucket(url, partial(s3.send, timeout_s), at_once=_READS_AT_ONCE)
 
 
 def open_store(store: Store, timeouts: Timeouts) -> StoreLedger:
@@ -59,7 +62,7 @@ def require_store(store: Store, ledger: StoreLedger, tests_writes: bool = False)
         if (label := ledger.read_label()) == store.identity and tests_writes:
             ledger.require_atomic_writes()
     except UnavailableError as error:
-        if is_refusal(error):
+        if sort_failure(error) == "refused":
             raise InputError(f"this machine cannot use the cluster's store: {error}") from error
         raise
     if label is None:

@@ -1,6 +1,5 @@
 """Requests to an S3 server, by boto3. Nothing else in qshard knows that library."""
 
-import errno
 import os
 from functools import lru_cache
 from http import HTTPStatus
@@ -10,7 +9,6 @@ import boto3
 from botocore.awsrequest import AWSHTTPConnectionPool, AWSHTTPSConnectionPool
 from botocore.config import Config
 from botocore.exceptions import (
-    BotoCoreError,
     ClientError,
     NoCredentialsError,
     ParamValidationError,
@@ -19,7 +17,7 @@ from botocore.exceptions import (
 )
 
 from qshard.fork_guard import no_fork
-from qshard.storage.store.bucket import RequestError
+from qshard.storage.failures import RequestError, sort_failure
 
 _CONNECTIONS = 32
 _WRONG_SETTINGS = (
@@ -28,33 +26,46 @@ _WRONG_SETTINGS = (
     ProfileNotFound,
     ParamValidationError,
     ValueError,  # An endpoint that is no URL.
+    RuntimeError,  # Credentials that were renewed, and have expired all the same.
 )
-_NO_ROOM = "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded", "QuotaExceeded"
+_OF_CREDENTIALS = HTTPStatus.BAD_REQUEST, HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN
+"""Amazon answers an expired token with the first."""
 
 
 def send(timeout_s: float, method: str, request: dict[str, Any]) -> dict[str, Any]:
-    """Make one request, once, and return its reply with the whole `Body`.
+    """Make one request, and return its reply with the whole `Body`, or raise `RequestError`.
 
-    The endpoint and the credentials are found as by every AWS tool.
+    The endpoint and the credentials are found as by every AWS tool. Only a request that was refused
+    is repeated, once, since a client looks for credentials only when it is made.
     """
+    try:
+        return _send(timeout_s, method, request)
+    except RequestError as error:
+        if sort_failure(error) != "refused" or error.status not in _OF_CREDENTIALS:
+            raise
+    _client.cache_clear()
+    return _send(timeout_s, method, request)
+
+
+def _send(timeout_s: float, method: str, request: dict[str, Any]) -> dict[str, Any]:
+    reply: dict[str, Any] = {}
     try:
         with no_fork:  # Threads that begin together then make one client.
             client = _client(os.getpid(), timeout_s)
-        reply: dict[str, Any] = getattr(client, method)(**request)
+        reply |= getattr(client, method)(**request)
         if "Body" in reply:
             reply["Body"] = reply["Body"].read()
         return reply
     except ClientError as error:
         said, status = error.response["Error"], error.response["ResponseMetadata"]["HTTPStatusCode"]
-        code = said.get("Code", "")
-        if code in _NO_ROOM:
-            raise OSError(errno.ENOSPC, said.get("Message") or code) from error
-        raise RequestError(said.get("Message") or f"status {status}", status, code) from error
+        message = said.get("Message") or f"status {status}"
+        raise RequestError(message, status, said.get("Code", "")) from error
     except _WRONG_SETTINGS as error:
-        _client.cache_clear()  # A client looks for credentials only when it is made.
         raise RequestError(str(error), HTTPStatus.UNAUTHORIZED) from error
-    except BotoCoreError as error:
-        raise RequestError(str(error)) from error
+    except MemoryError:
+        raise
+    except Exception as error:  # botocore lets errors of TLS and of its parsers through.
+        raise RequestError(str(error), HTTPStatus.OK if reply else 0) from error
 
 
 @lru_cache(maxsize=4)
