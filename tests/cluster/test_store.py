@@ -13,7 +13,6 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
-from qshard.cluster.admin import moving
 from qshard.cluster.client import Client
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.coordinator.election import Lease
@@ -23,6 +22,7 @@ from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.seats import SeatFinder
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError
+from qshard.storage import state_copies
 from qshard.storage.backends import open_any_ledger, shared_shards
 from qshard.storage.ledger import LEASE_LOG
 from qshard.storage.register import Register
@@ -224,34 +224,37 @@ def test_a_run_says_so_if_the_ledger_has_no_room_either(cluster, arm):
 
 
 @pytest.mark.parametrize("location", ["folder"], indirect=True)
-def test_an_import_goes_on_if_a_save_is_removed_meanwhile(cluster, tmp_path, monkeypatch, caplog):
+def test_an_import_goes_on_if_a_save_is_removed_meanwhile(cluster, tmp_path, monkeypatch):
     (folder := tmp_path / "old").mkdir()
     with closing(StoreCluster(folder, str(folder / "store"))) as old:
         old.start(0)
         for run in "ab":
             list(train(old.client, run, 1, ranks=1))
-    copy_file = moving._copy_file
+    copy_file = state_copies._copy_file
 
     def copy_after_removal(source, target):
         shared_shards(old.file, "a").remove()
         copy_file(source, target)
 
-    monkeypatch.setattr(moving, "_copy_file", copy_after_removal)
+    monkeypatch.setattr(state_copies, "_copy_file", copy_after_removal)
     report = qshard.cluster_import(old.path, cluster.path)
     assert [run.outcome for run in report.runs] == ["copied"] * 2
-    assert "a lacks amplitudes" in caplog.text and "b lacks" not in caplog.text
+    assert [*report.unread] == ["a"] and "a lacks amplitudes" in report.unread["a"]
     assert not attempts_of(cluster, "a") and attempts_of(cluster, "b")
 
 
 @pytest.mark.parametrize("location", ["folder"], indirect=True)
-def test_an_import_says_that_a_fork_lacks_amplitudes(cluster, tmp_path, caplog):
+def test_an_import_gives_a_fork_its_amplitudes(cluster, tmp_path):
     (folder := tmp_path / "old").mkdir()
     with closing(StoreCluster(folder, str(folder / "store"))) as old:
         for each in old, cluster:
             each.start(0)
             list(train(each.client, "a", 1, ranks=1))
     assert qshard.cluster_import(old.path, cluster.path).runs[0].kept_as == "a.fork1"
-    assert "a.fork1 lacks amplitudes" in caplog.text
+    verdict = cluster.client.verify("a.fork1")
+    assert verdict.files and not verdict.problems
+    cluster.client.delete("a.fork1")
+    assert not attempts_of(cluster, "a.fork1")
 
 
 def test_another_clusters_runs_and_amplitudes_are_imported(cluster, tmp_path):

@@ -47,7 +47,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
-    KeptState RunEntry.kept
+    FormerPlan KeptState RunEntry.former RunEntry.kept
 """
 """Only a release stores runs, so the next one must store some with these."""
 

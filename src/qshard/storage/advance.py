@@ -7,6 +7,7 @@ from qshard import codec
 from qshard.storage.audit import Audit
 from qshard.storage.growth import Growth
 from qshard.storage.history import StoredAnswer, StoredEvent
+from qshard.storage.kept_states import in_new_files
 from qshard.storage.manifest import PSI, Manifest, RunEntry, SavedState
 
 
@@ -38,6 +39,8 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
         if self.vectors is not None:
             others = {name: saved for name, saved in self.vectors.items() if name != PSI}
             fields |= {"saved": self.vectors.get(PSI), "other_vectors": others}
+            if entry.kept:
+                fields["kept"] = in_new_files(entry.kept, self.vectors.values())
         if self.plan:
             fields["spec"] = replace(entry.spec, plan=codec.content_hash(self.plan))
         return fields

@@ -1,10 +1,11 @@
 """Whether one copy of a run holds every step and order that another holds."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from functools import cached_property
 
-from qshard.storage.history import PAGE_ROWS, StepRecord
-from qshard.storage.ledger import DamagedError, Log
+from qshard.storage.history import PAGE_ROWS, StoredAnswer, page_name
+from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, Log
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of, progress_of
 from qshard.storage.view import RunView
 
@@ -25,8 +26,8 @@ class RunCopy(RunView):
     def blob_names(self) -> list[str]:
         """The hashes of the problem, the plans and the snapshots that it needs."""
         previous_plan = self.entry.growth.previous_plan if self.entry.growth else ""
-        audit = self.entry.audit
-        plans = *self.entry.plans, previous_plan
+        audit, former = self.entry.audit, self.entry.former
+        plans = *self.entry.plans, previous_plan, *(former.plans if former else ())
         names = self.spec.problem, *plans, audit.snapshot, *audit.deferred
         return [*filter(None, names)]
 
@@ -47,7 +48,13 @@ class RunCopy(RunView):
         Steps follow from the orders before them. So equal orders give equal steps, and only a
         replan makes two copies compute different ones.
         """
-        return self._leads(other) and self._energies.items() >= other._energies.items()
+        return self._has_steps_of(other) and not self._answers_only_in(other)
+
+    def can_replace(self, other: "RunCopy") -> bool:
+        """Whether it contains the other, once it has that one's full pages of answers."""
+        in_pages = other.entry.answers.pages * other.entry.answers.page_rows
+        lacking = self._answers_only_in(other) if self._has_steps_of(other) else None
+        return lacking is not None and max(lacking, default=0) <= in_pages
 
     def still_contains(self, other: "RunCopy") -> bool:
         """Read what a copy that this one contained has gained since, and compare only that."""
@@ -58,23 +65,54 @@ class RunCopy(RunView):
         if other.entry.events != before.events:
             vars(other).pop("_replans", None)
         vars(other).pop("_energies", None)
+        if self.lost_answers:
+            vars(other).pop("lost_answers", None)
+            return self.can_replace(other)
         known = before.steps.length if other.entry.steps.suffix == before.steps.suffix else 0
         return self._leads(other) and self._energies.items() >= other._energies_after(known).items()
 
-    def lost_pages_in(self, other: "RunCopy") -> dict[int, list[StepRecord]]:
-        """Find the pages of steps that this copy has lost, in one with a part of its history."""
+    def lost_pages_in(self, other: "RunCopy") -> dict[str, Sequence[object]]:
+        """Find the pages that this copy has lost, by name, in one with a part of its history."""
         shared = self._energies.keys() & other._energies.keys()
         if not self._leads(other) or any(self._energies[n] != other._energies[n] for n in shared):
             return {}
-        pages = defaultdict(list)
+        steps, answers = defaultdict(list), self.entry.answers
         for record in other.history():
             if record.step not in shared:
-                pages[(record.step - 1) // PAGE_ROWS].append(record)
-        return {page: rows for page, rows in pages.items() if len(rows) == PAGE_ROWS}
+                steps[(record.step - 1) // PAGE_ROWS].append(record)
+        pages: dict[str, Sequence[object]] = {
+            page_name("steps", self.entry.steps, page): rows
+            for page, rows in steps.items()
+            if len(rows) == PAGE_ROWS
+        }
+        for page in {(step - 1) // answers.page_rows for step in self._answers_only_in(other)}:
+            rows = other.answers(page * answers.page_rows + 1)[: answers.page_rows]
+            if len(rows) == answers.page_rows:
+                pages[page_name("answers", answers, page)] = rows
+        return pages
+
+    @property
+    def lost_entries(self) -> list[str]:
+        """Name the entries without an intact copy that may be newer than the one that was read."""
+        intact, damaged = self._register.kept, self._register.damaged
+        newest = max(intact)
+        is_short = newest == self._register.number and len(intact) < min(newest + 1, KEPT_ENTRIES)
+        return [
+            fault
+            for number, fault in damaged.items()
+            if number > newest or (is_short and self.log.locate(newest + 1) in fault)
+        ]
+
+    @cached_property
+    def lost_answers(self) -> set[int]:
+        """The steps whose answers are on a page without an intact copy."""
+        self._rows("answers", self.entry.answers, StoredAnswer, 0)
+        gaps = (gap for gap in self.gaps if gap.series == "answers")
+        return {step for gap in gaps for step in range(gap.first, gap.last + 1)}
 
     def losses(self) -> list[str]:
         """Name the pages, the problem and the plans of which it has no intact copy."""
-        _ = self._energies, self._orders, self._replans
+        _ = self._energies, self._orders, self._replans, self.lost_answers
         blobs = (name for name in self.blob_names if not self.has_blob(name))
         lost = (f"{self.log.locate(name)} is damaged or missing" for name in blobs)
         return [*dict.fromkeys(map(str, self.gaps)), *lost]
@@ -83,6 +121,13 @@ class RunCopy(RunView):
         """Tell whether a copy that this one contains has computed all that this one has."""
         is_as_far = progress_of(self.entry) == progress_of(other.entry)
         return is_as_far and self.spec.plan == other.spec.plan and self._replans == other._replans
+
+    def _has_steps_of(self, other: "RunCopy") -> bool:
+        return self._leads(other) and self._energies.items() >= other._energies.items()
+
+    def _answers_only_in(self, other: "RunCopy") -> set[int]:
+        lost = {step for step in self.lost_answers if step <= other.entry.answers.length}
+        return lost and lost - other.lost_answers
 
     def _leads(self, other: "RunCopy") -> bool:
         """Whether it is at least as far on, after the same orders."""

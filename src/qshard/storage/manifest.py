@@ -127,8 +127,31 @@ class KeptState(Struct, frozen=True):
     """A state whose files stay with a run for those that read it, whatever the run does next."""
 
     state: StoredState = field(name="state")
-    readers: dict[str, str] = field(name="readers", default_factory=dict)
-    """The names of the other runs that read it, by identity. Empty for this run's own copy."""
+    readers: tuple[str, ...] = field(name="readers", default=())
+    """The names of the other runs that read it."""
+    step: int = field(name="step", default=0)
+    """This run's, to which it belongs."""
+    doubt: str = field(name="doubt", default="")
+    """What an audit has found, if this run then gave that step up."""
+    source: str = field(name="source", default="")
+    """If it is instead this run's own copy of a state that it reads, the run that it is from."""
+
+
+class FormerPlan(Struct, frozen=True, eq=False):
+    """What a new plan has set aside of a run that goes on from its vectors."""
+
+    plans: tuple[str, ...] = field(name="plans")
+    arithmetic: int = field(name="arithmetic")
+    vectors: dict[str, SavedState] = field(name="vectors")
+    milestone: int = field(name="position")
+    data: bytes = field(name="data")
+    job: bytes = field(name="job")
+    """As in `Activity`."""
+
+    @classmethod
+    def of(cls, entry: "RunEntry") -> "FormerPlan":
+        progress = entry.vectors, entry.milestone, entry.data
+        return cls(entry.plans, entry.spec.arithmetic, *progress, entry.activity.job)
 
 
 class Process(Struct, frozen=True):
@@ -184,6 +207,8 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     """The hashes of further plans that the run may come back to."""
     kept: tuple[KeptState, ...] = field(name="kept", default=())
     """They are no `vectors`, so no step, new plan or return to an audit drops them."""
+    former: FormerPlan | None = field(name="former", default=None)
+    """Set from a new plan until that has a step or vectors, so that a refusal can undo it."""
 
     def __post_init__(self) -> None:
         """Work out the milestone of a run of formats 1 to 4, which do not store it."""
@@ -204,9 +229,14 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
         return ({PSI: self.saved} if self.saved else {}) | self.other_vectors
 
     @property
+    def saved_states(self) -> list[SavedState]:
+        """Its vectors, and then those of a former plan."""
+        return [*self.vectors.values(), *(self.former.vectors.values() if self.former else ())]
+
+    @property
     def states(self) -> list[StoredState]:
-        """Every state that has files, each once: its vectors, and then those that it keeps."""
-        states = [saved.state for saved in self.vectors.values()]
+        """Every state that has files, each once: the saved ones, and then those that it keeps."""
+        states = [saved.state for saved in self.saved_states]
         own = {state.attempt for state in states}
         return states + [each.state for each in self.kept if each.state.attempt not in own]
 

@@ -1,5 +1,6 @@
 """The names of attempts, and the removal of shard files that nothing needs."""
 
+import hashlib
 import re
 import secrets
 import sys
@@ -42,6 +43,18 @@ def attempt_name(identity: str, epoch: int, save: int, owner: str = "") -> str:
     """Draw a new attempt's name. The `owner`'s token marks it in a shared shard folder."""
     name = f"epoch{epoch}-save{save}-{secrets.token_hex(4)}-{identity}".removesuffix("-")
     return f"{name}+{owner}".removesuffix("+")
+
+
+def attempt_in_copy(name: str, identity: str, epoch: int | None = None) -> str:
+    """Name an attempt for a copy of its run that has this identity, and if given in this epoch.
+
+    Each try gets the same name, and so finds what an earlier one has copied.
+    """
+    match = _ATTEMPT.fullmatch(name)
+    if not match or (epoch is None and match[3] == identity):
+        return name
+    token = hashlib.sha256(name.encode()).hexdigest()[:8]
+    return f"epoch{epoch or match[1]}-save{match[2]}-{token}-{identity}".removesuffix("-")
 
 
 def attempt_order(name: str) -> tuple[int, int] | None:

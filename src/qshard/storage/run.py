@@ -24,8 +24,25 @@ from qshard.storage.history import (
     answers_per_page,
     extended,
 )
-from qshard.storage.ledger import KEPT_ENTRIES, FencedError, LaterTermError, Log, UnavailableError
-from qshard.storage.manifest import Activity, Name, RunEntry, RunSpec, first_entry, identity_of
+from qshard.storage.kept_states import doubted_since_audit
+from qshard.storage.ledger import (
+    KEPT_ENTRIES,
+    DamagedError,
+    FencedError,
+    LaterTermError,
+    Log,
+    UnavailableError,
+)
+from qshard.storage.manifest import (
+    Activity,
+    FormerPlan,
+    KeptState,
+    Name,
+    RunEntry,
+    RunSpec,
+    first_entry,
+    identity_of,
+)
 from qshard.storage.names import RunName, store_name
 from qshard.storage.retention import UNMARKED, Retention, attempt_name, attempt_order
 from qshard.storage.snapshots import fields_at_audit, store_snapshot
@@ -191,14 +208,27 @@ class Run(RunView):
 
     def annotate(self, term: int, events: Sequence[StoredEvent] = ()) -> None:
         """Record events like `note`, but without taking the run over if this object has not yet."""
+        self._amend(term, lambda: self._write("note", None, events))
+
+    def keep(self, change: Callable[[RunEntry], tuple[KeptState, ...]], term: int = 0) -> None:
+        """Change the states that the run keeps. Like `annotate`, this does not take it over."""
+
+        def write() -> None:
+            if (kept := change(self.entry)) != self.entry.kept:
+                self._write("note", None, (), kept=kept)
+
+        self._amend(term, write)
+
+    def _amend(self, term: int, write: Callable[[], None]) -> None:
         if self._held_epoch is not None:
-            return self.note(None, events)
+            self._require_epoch()
+            return write()
         for _ in range(_TAKEOVER_TRIES):
             self._catch_up()
             if 0 < term < self.entry.term:
                 break
             with suppress(FencedError):
-                return self._write("note", None, events)
+                return write()
         raise self._taken_over(term)
 
     def new_attempt(self, cluster: str = "") -> str:
@@ -224,6 +254,8 @@ class Run(RunView):
         for attempt in attempts - self.entry.attempts:
             if not (order := attempt_order(attempt)) or order < self.retention().first_live:
                 raise ValueError(f"attempt {attempt} is not a live one")
+        if record or advance.vectors:
+            fields["former"] = None
         change, rows, labels = "grow" if advance.growth else "save", [], {}
         if record:
             if record.step != self.step + 1:
@@ -277,17 +309,53 @@ class Run(RunView):
     def replan(
         self, plan: bytes, arithmetic: int, activity: Activity | None = None, restart: bool = False
     ) -> None:
-        """Go on with another plan, and so with other roundings. A `restart` drops the vectors."""
+        """Go on with another plan, and so with other roundings.
+
+        A `restart` sets the vectors aside, until the new plan has a step or vectors of its own.
+        With a plan that the run has already, it keeps them.
+        """
         self._require_epoch()
-        spec = replace(self.spec, plan=put_blob(self.log, plan), arithmetic=arithmetic)
+        entry, plan_hash = self.entry, put_blob(self.log, plan)
+        fields: dict[str, object] = {"other_plans": ()}
+        if restart and self._has_plan(entry.plans, entry.spec.arithmetic, plan_hash, arithmetic):
+            plan_hash, fields = entry.spec.plan, {}
+        elif restart:
+            former = entry.former or FormerPlan.of(entry)
+            if self._has_plan(former.plans, former.arithmetic, plan_hash, arithmetic):
+                return self.undo_replan(activity)
+            anew = Advance(milestone=0, vectors={}, audit=Audit())
+            fields |= anew.fields_for(entry) | {"former": former}
+        return self._write_plan(plan_hash, arithmetic, activity, fields)
+
+    def undo_replan(self, activity: Activity | None = None) -> None:
+        """Go back to the plan and the vectors that a restart has set aside."""
+        self._require_epoch()
+        former = self.entry.former
+        assert former
+        back = Advance(
+            milestone=former.milestone,
+            data=former.data,
+            vectors=former.vectors,
+            other_plans=former.plans if len(former.plans) > 1 else (),
+        )
+        fields = back.fields_for(self.entry) | {"former": None}
+        self._write_plan(former.plans[0], former.arithmetic, activity, fields)
+
+    def _has_plan(self, plans: Sequence[str], made_for: int, plan: str, arithmetic: int) -> bool:
+        """Tell whether a new plan is one of these, and they need no other to mend them."""
+        with suppress(DamagedError):
+            return plan in plans and arithmetic == made_for and all(map(self.blob, plans))
+        return False
+
+    def _write_plan(
+        self, plan: str, arithmetic: int, activity: Activity | None, fields: dict[str, object]
+    ) -> None:
         message = (
             f"plan {self.spec.plan[:12]} (arithmetic {self.spec.arithmetic}) "
-            f"gave way to {spec.plan[:12]} (arithmetic {arithmetic})"
+            f"gave way to {plan[:12]} (arithmetic {arithmetic})"
         )
-        anew = Advance(milestone=0, vectors={}, audit=Audit())
-        fields = anew.fields_for(self.entry) if restart else {}
-        fields |= {"spec": spec, "other_plans": ()}
-        self._write("replan", activity, [StoredEvent("replan", message)], (), **fields)
+        spec = replace(self.spec, plan=plan, arithmetic=arithmetic)
+        self._write("replan", activity, [StoredEvent("replan", message)], (), spec=spec, **fields)
 
     def pass_audit(self, is_interim: bool, events: Sequence[StoredEvent] = ()) -> None:
         """Record that other machines have reproduced the last commit."""
@@ -316,7 +384,8 @@ class Run(RunView):
         self._require_epoch()
         message = f"the run went back from step {self.step} to {self.entry.audit.step}, on request"
         deferred = self.entry.audit.deferred
-        self._write("note", activity, [StoredEvent(REWOUND, message)], (), **fields_at_audit(self))
+        fields = fields_at_audit(self) | {"kept": doubted_since_audit(self.entry)}
+        self._write("note", activity, [StoredEvent(REWOUND, message)], (), **fields)
         self._discard_all(deferred)
 
     def _discard_all(self, blobs: Sequence[str]) -> None:

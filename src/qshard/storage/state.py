@@ -1,6 +1,7 @@
 """How a manifest describes a state: its layout, and each shard's owner, digest and file."""
 
 from collections.abc import Iterable
+from typing import TypeAlias
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -11,6 +12,9 @@ from qshard.state.ownership import Ownership
 
 _DIGEST_BYTES = 8
 _FILE_HASH_BYTES = 16
+
+Content: TypeAlias = tuple[Shape, int]
+"""Tells a stored vector from others, whichever run, files and ranks hold it. It has no phase."""
 
 
 class ShardRecord(Struct, frozen=True, array_like=True):
@@ -90,6 +94,10 @@ class StoredState(Struct, frozen=True):
     def digest(self) -> int:
         """The digest of the whole state. It is the same for any layout and rank count."""
         return sum(map(self._digest_of, range(self.shards))) % 2**64
+
+    @property
+    def content(self) -> Content:
+        return replace(self.shape, global_bits=0, global_row_bits=0), self.digest
 
     def record(self, shard: int) -> ShardRecord:
         record = ShardRecord.of(self.ownership, shard, self._digest_of(shard))

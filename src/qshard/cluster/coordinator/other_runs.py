@@ -11,8 +11,11 @@ from qshard.errors import InputError, QshardError
 from qshard.procedures.kinds import procedure_at
 from qshard.rank.loss_terms import StoredVector, TargetState
 from qshard.storage.directory import has_shards_elsewhere
+from qshard.storage.kept_states import kept_state
 from qshard.storage.ledger import DamagedError
-from qshard.storage.view import RunView
+from qshard.storage.manifest import RunEntry, identity_of
+from qshard.storage.state import StoredState
+from qshard.storage.view import NoSuchRunError, RunView
 
 MOST_REPAIRS = 3
 """Of the states that one request or one step reads."""
@@ -27,20 +30,43 @@ class LostTargetError(DamagedError):
 
 
 async def as_stored(context: RunContext, vector: StoredVector) -> StoredVector:
-    """Let ranks read only files that a run's record names. Amid a repair it may name none."""
+    """Let ranks read only files that a run's record names. Amid a repair it may name none.
+
+    Whichever run has the name now will do, if it has the state. Otherwise raise `InputError`.
+    """
     if context.is_private and await asyncio.to_thread(has_shards_elsewhere, Path(vector.run)):
         raise InputError(
             f"the cluster of {vector.run} keeps its amplitudes elsewhere. To read them, start "
             "the cluster and give the run's name and --cluster"
         )
     ref = calls.RunRef(vector.run, vector.identity)
-    view = await asyncio.to_thread(records.open_run, RunView, context.log_of(ref.name), ref)
-    for saved in view.entry.vectors.values():
-        if (saved.state.shape, saved.state.digest) == (vector.state.shape, vector.state.digest):
-            return replace(vector, state=saved.state)
-    if vector.state.digest in procedure_at(view.entry).awaited_digests:
-        return replace(vector, state=replace(vector.state, attempt=None, file_hashes=b""))
-    raise QshardError(f"the run {vector.run} has replaced that state's files. Ask again")
+    try:
+        entry = (await asyncio.to_thread(RunView, context.log_of(ref.name))).entry
+    except NoSuchRunError:
+        raise records.RunGoneError(ref, is_replaced=False) from None
+    if (state := _files_in(entry, vector.state)) is None:
+        if records.is_other(ref, entry.spec):
+            raise records.RunGoneError(ref, is_replaced=True)
+        raise InputError(f"the run {vector.run} has replaced that state's files. Ask again")
+    kept = kept_state(entry, state.content)
+    if doubt := entry.audit.doubt or (kept and kept.doubt):
+        raise QshardError(f"the run {vector.run} has no state to give, since {doubt}")
+    state = replace(state, phase=vector.state.phase)
+    return StoredVector(vector.run, identity_of(entry.spec), state)
+
+
+def can_repair(entry: RunEntry, state: StoredState) -> bool:
+    """Tell whether a run can compute a state again. One that it has replaced is only kept."""
+    is_own = any(saved.state.content == state.content for saved in entry.vectors.values())
+    return is_own or state.digest in procedure_at(entry).awaited_digests
+
+
+def _files_in(entry: RunEntry, wanted: StoredState) -> StoredState | None:
+    content, vectors = wanted.content, [saved.state for saved in entry.vectors.values()]
+    found = next((state for state in entry.states if state.content == content), None)
+    if found not in vectors and wanted.digest in procedure_at(entry).awaited_digests:
+        return replace(wanted, attempt=None, file_hashes=b"")
+    return found
 
 
 async def with_readable_files(

@@ -1,7 +1,11 @@
 """Computes a run's stored vectors again, for a job that can get no intact files of them."""
 
 import asyncio
-from contextlib import suppress
+import fcntl
+import os
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, nullcontext, suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -9,20 +13,23 @@ from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
+from qshard.cluster.coordinator.other_runs import can_repair
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.events import Event, Notice
 from qshard.cluster.protocol.goals import goal_for
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError, RefusedError
+from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_at
 from qshard.progress import Progress
 from qshard.rank.loss_terms import StoredVector
+from qshard.storage.ledger import DamagedError
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 from qshard.wire import clock
 
-_POLL_S = 1.0
+_POLL_S, _LOCK_POLL_S = 1.0, 0.1
 
 
 class _Recomputation(DurableJob):
@@ -39,7 +46,7 @@ class _Recomputation(DurableJob):
         return True
 
     async def _check_files(self) -> bool:
-        if all(saved.state != self.unread for saved in self.entry.vectors.values()):
+        if all(saved.state.attempt != self.unread.attempt for saved in self.entry.vectors.values()):
             return await super()._check_files()
         self.announce("damaged", f"{self.cause}. The states are computed again from the start")
         return True
@@ -49,8 +56,39 @@ async def recompute(
     runs: LeaderRuns, vector: StoredVector, cause: str, options: JobOptions, tell: Tell
 ) -> bool:
     """Repair the vector's run with a request's `options`. False if another job had the run."""
+    async with _in_turn(Path(vector.run)) if runs.context.is_private else nullcontext():
+        return await _recompute(runs, vector, cause, options, tell)
+
+
+@asynccontextmanager
+async def _in_turn(folder: Path) -> AsyncIterator[None]:
+    """Wait for other private clusters' repairs of a run, which this one would shut out."""
+    with ExitStack() as held:
+        with suppress(OSError):  # Some file systems have no such locks.
+            held.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+            while not _takes_lock(descriptor):
+                fault_point("repair.waiting")
+                await asyncio.sleep(_LOCK_POLL_S)
+        yield
+
+
+def _takes_lock(descriptor: int) -> bool:
+    with suppress(BlockingIOError):
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
+
+
+async def _recompute(
+    runs: LeaderRuns, vector: StoredVector, cause: str, options: JobOptions, tell: Tell
+) -> bool:
     ref, scheduler = calls.RunRef(vector.run, vector.identity), runs.scheduler
     view = await runs.existing(RunView, ref)
+    if vector.state.attempt in view.entry.attempts and not can_repair(view.entry, vector.state):
+        raise DamagedError(
+            f"a state of {ref.name} is lost or damaged, and that run has replaced it, so it cannot "
+            "compute it again. Any other run that gets the same bits will do"
+        )
     plan = await asyncio.to_thread(records.blob_of, view, view.spec.plan)
     ranks = vector.state.ownership.ranks
     options = replace(options, ranks=ranks, min_ranks=1, ranks_by_forecast=False)
@@ -62,7 +100,7 @@ async def recompute(
         job = other = runs.job_of(ref.name, ref.identity)
         if job is None:
             run = await runs.existing(Run, ref)
-            is_named = any(saved.state == vector.state for saved in run.entry.vectors.values())
+            is_named = vector.state.attempt in run.entry.attempts
             if not (is_named or vector.state.digest in procedure_at(run.entry).awaited_digests):
                 return False
             goal = goal_for(run.entry, calls.GivenGoal(repair_only=True), is_private=False)

@@ -94,6 +94,11 @@ def import_ledger(
                 with suppress(NoSuchRunError):
                     if losses := RunCopy(ledger.run_log(run.kept_as)).losses():
                         report.unread[name] = "; ".join(losses)
+        if copies and all(copy.lost_entries for copy in copies):
+            with suppress(NoSuchRunError):
+                kept = RunCopy(ledger.run_log(imported[0].kept_as))
+                if lost := steps_in_doubt(copies[0], kept):
+                    report.unread[name] = lost
 
     def find_missing() -> list[tuple[str, RunCopy]]:
         left_out = {run.name for run in report.runs if run.outcome == "deleted"}
@@ -109,6 +114,13 @@ def import_ledger(
     if lacking := ", ".join(dict(missing)):
         raise MissingRunsError(f"the ledger lacks all or part of {lacking} from {old.folder}")
     return report
+
+
+def steps_in_doubt(old: RunCopy, kept: RunCopy) -> str:
+    """Say why an imported run may lack its last step, unless the ledger has a later one."""
+    if not old.lost_entries or kept.step > old.step:
+        return ""
+    return f"it may have confirmed steps after step {old.step}, since {'; '.join(old.lost_entries)}"
 
 
 def readable_copies(old: OldLedger, name: str) -> Iterator[RunCopy]:

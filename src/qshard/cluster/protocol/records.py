@@ -197,12 +197,12 @@ def verdict_of(log: Log, run: RunRef, check_files: Callable[[StoredState], list[
     if view.spec.plan != first.spec.plan:  # A run that grows discards its old plans.
         in_ledger = [damage for damage in in_ledger if first.spec.plan not in damage]
     for _ in range(_CHECK_TRIES):
-        attempts, vectors = view.entry.attempts, view.entry.vectors.values()
-        in_files = [problem for saved in vectors for problem in check_files(saved.state)]
+        attempts, vectors, states = view.entry.attempts, view.entry.saved_states, view.entry.states
+        in_files = [problem for state in states for problem in check_files(state)]
         view = open_run(RunView, log, run)
         if not in_files or view.entry.attempts == attempts:
             step = max((saved.step for saved in vectors), default=None)
-            files = sum(saved.state.shards for saved in vectors)
+            files = sum(state.shards for state in states)
             return Verdict(step, files, (*in_ledger, *in_files))
     raise QshardError("the run replaces its stored state faster than it can be read. Stop it first")
 
