@@ -17,7 +17,14 @@ from qshard.api.inputs import (
     load_sampled,
     read_operator,
 )
-from qshard.api.losses import LossLike, operator_of, started_from, with_loss, with_origin
+from qshard.api.losses import (
+    LossLike,
+    at_one_step,
+    operator_of,
+    started_from,
+    with_loss,
+    with_origin,
+)
 from qshard.api.named_states import StateLike
 from qshard.api.questions import Questions
 from qshard.api.run_states import readout_label
@@ -97,6 +104,7 @@ def evaluate(
         content = read_operator(operator := operator_of(hamiltonian))
         loaded, values = load_point(load_circuit_for(circuit, operator), params)
         require_one_start(start, determinants=determinants)
+        start, hamiltonian = at_one_step(connection, options, start, hamiltonian)
         loaded, source = started_from(connection, options, loaded, start)
         loaded = start_for(content, determinants, loaded, spin_order)
         problem = load_problem(loaded, content, spin_order, checks_fit=not source, params=values)

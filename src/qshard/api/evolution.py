@@ -31,6 +31,7 @@ from qshard.api.run_states import ResultAtStep, RunState
 from qshard.api.runs import OnStep, detach_from, follow_to_end, temporary_run
 from qshard.api.sameness import hamiltonian_of
 from qshard.api.spin_order import order_label
+from qshard.api.stored_terms import in_stored_terms
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry import SpinOrder
 from qshard.cluster.client.client import RunSnapshot
@@ -127,14 +128,10 @@ def evolve(
         settings = EvolutionSettings(start, moments, tuple(observables))
         with temporary_run(connection, KIND) if run is None else nullcontext(run_name(run)) as name:
             ref, entry = connection.client.look_up(name)
+            # In imaginary time, a change of H can grow without bound.
+            gain = np.inf if imaginary else max(1.0, 2 * duration * (step is None))
+            problem = in_stored_terms(connection, ref, entry, problem, gain)
             encoded = codec.encode(settings)
-            if entry and entry.spec.kind == KIND:
-                encoded = entry.spec.settings
-            if codec.decode(encoded, EvolutionSettings).key != settings.key:
-                raise InputError(
-                    "this run was started with another state, other times or other names. Give "
-                    "the same to go on with it, or evolve its last state in another --run"
-                )
             saving = "never" if run is None else save_state
             events = connection.client.train(
                 ref, problem, start.params, None, len(moments), saving, options, KIND, encoded,

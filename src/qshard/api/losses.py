@@ -1,11 +1,12 @@
 """Losses other than the energy, and how a call makes a problem and a request of one."""
 
+import dataclasses
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import combinations
 from numbers import Real
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
@@ -24,7 +25,6 @@ from qshard.model.loss import LossForm, Origin, StoredSpan
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank.loss_terms import LossTerms, TargetState
-from qshard.storage.manifest import RunEntry
 
 _LARGEST_WEIGHT = 1e10
 
@@ -61,6 +61,7 @@ class Loss:
 
 
 LossLike: TypeAlias = OperatorLike | Loss
+_AnyLoss = TypeVar("_AnyLoss", bound=LossLike | None)
 
 
 def operator_of(loss: LossLike) -> OperatorLike:
@@ -68,6 +69,37 @@ def operator_of(loss: LossLike) -> OperatorLike:
     if not isinstance(loss, Loss):
         return loss
     return PauliSum.from_terms([]) if loss.hamiltonian is None else loss.hamiltonian
+
+
+def states_in(start: StateLike | None, loss: LossLike | None) -> list[StateLike]:
+    """List a call's states: those of its fidelities, and last its start."""
+    states = [state for _, state in loss.fidelities] if isinstance(loss, Loss) else []
+    return states if start is None else [*states, start]
+
+
+def read_states(connection: Connection, options: Options, *states: StateLike) -> list[StateSource]:
+    """Load states as their runs have stored them, whatever storage the call asks for."""
+    return load_states(connection, replace(options, storage=None, layout=None), *states)
+
+
+def at_one_step(
+    connection: Connection, options: Options, start: StateLike | None, loss: _AnyLoss
+) -> tuple[StateSource | None, _AnyLoss]:
+    """Read a call's start and its loss's states together, since their runs may be going on."""
+    sources = read_states(connection, options, *states_in(start, loss))
+    origin = None if start is None else sources.pop()
+    if not isinstance(loss, Loss):
+        return origin, loss
+    pairs = [(weight, each) for (weight, _), each in zip(loss.fidelities, sources, strict=True)]
+    return origin, dataclasses.replace(loss, fidelities=pairs)
+
+
+def gain_of(loss: LossLike, hamiltonian: PauliSum | None) -> float:
+    """Bound how much more a loss changes than the mean of its Hamiltonian, if that is changed."""
+    if not (isinstance(loss, Loss) and hamiltonian):
+        return 1.0
+    spread = math.fsum(abs(hamiltonian.coefficients))
+    return max(1.0, abs(loss.energy) + 4 * spread * abs(loss.variance))
 
 
 def with_loss(
@@ -89,8 +121,7 @@ def with_loss(
         loss = Loss(loss)
     if not (origin or loss.fidelities or loss.variance or loss.energy != 1):
         return problem, UNSET
-    reading = replace(options, storage=None, layout=None)
-    sources = load_states(connection, reading, *(state for _, state in loss.fidelities))
+    sources = read_states(connection, options, *states_in(None, loss))
     for source in sources:
         check_alike(problem, source.problem, same_orbitals if start else suits_state)
     for pair in combinations([source.problem for source in sources], 2):
@@ -119,7 +150,7 @@ def started_from(
     """Find the state on which a circuit is to act. If gates make that, they go before its own."""
     if start is None:
         return circuit, None
-    (source,) = load_states(connection, replace(options, storage=None, layout=None), start)
+    (source,) = read_states(connection, options, start)
     check_alike(source.problem, Problem(circuit))
     if not source.stored:
         first = source.problem.circuit.bind(source.params.tolist()).with_readout(None)
@@ -145,17 +176,9 @@ def span_of_stored(source: StateSource) -> StoredSpan:
     )
 
 
-def settings_of(terms: LossTerms | UnsetType, entry: RunEntry | None) -> bytes:
-    """Encode a run's loss. One that exists keeps its own, which may name its targets' old files."""
-    if not (terms and entry and entry.spec.settings and entry.spec.kind in ("train", "client")):
-        return codec.encode(terms) if terms else b""
-    if codec.decode(entry.spec.settings, LossTerms).key != terms.key:
-        raise InputError(
-            "this run was started with other weights or states in its loss, or another start. "
-            "Give the same ones to go on with it, or choose another --run, with --warm-start for "
-            "this one's parameters"
-        )
-    return entry.spec.settings
+def settings_of(terms: LossTerms | UnsetType) -> bytes:
+    """Encode a run's loss."""
+    return codec.encode(terms) if terms else b""
 
 
 def _weight(value: object) -> float:

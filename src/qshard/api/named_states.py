@@ -27,7 +27,7 @@ from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 
-StateLike: TypeAlias = RunLike | RunState | Circuit | tuple[CircuitLike, ParamsLike]
+StateLike: TypeAlias = RunLike | RunState | StateSource | Circuit | tuple[CircuitLike, ParamsLike]
 """A run or one of its states, a circuit with its parameters, or a `Circuit` that has none."""
 
 
@@ -44,6 +44,8 @@ def load_states(connection: Connection, options: Options, *states: StateLike) ->
 
 
 def _circuit_state(state: StateLike) -> StateSource:
+    if isinstance(state, StateSource):
+        return state
     if isinstance(state, Circuit) and not state.parameters:
         state = state, None
     if isinstance(state, tuple) and len(state) == 2:

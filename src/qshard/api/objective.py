@@ -4,34 +4,51 @@ import threading
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Unpack
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from qshard import codec
 from qshard.api.connection import Resources, announce, log, run_name, started
 from qshard.api.inputs import (
     CircuitLike,
     load_circuit_for,
+    load_operator,
     load_params,
     load_problem,
     read_operator,
 )
-from qshard.api.losses import LossLike, operator_of, settings_of, started_from, with_loss
+from qshard.api.losses import (
+    Loss,
+    LossLike,
+    at_one_step,
+    gain_of,
+    operator_of,
+    settings_of,
+    started_from,
+    states_in,
+    with_loss,
+)
 from qshard.api.named_states import StateLike
+from qshard.api.named_targets import names_its_states, states_label
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import readout_label
 from qshard.api.runs import intact_problem
 from qshard.api.spin_order import order_label
 from qshard.api.starts import require_one_start, start_for
+from qshard.api.stored_terms import in_stored_terms, is_rounded_from
 from qshard.api.training import with_spin_order
 from qshard.arrays import Floats
-from qshard.chemistry import SpinLattice, SpinOrder
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.client.proposing import Proposer
 from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.circuit import Circuit
 from qshard.model.numbers import flag
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.storage.history import StoredAnswer, point_hash
 
@@ -98,23 +115,48 @@ def open_run(
     replay = flag(replay, "replay")
     with started(resources) as (connection, options):
         ref, entry = connection.client.look_up(run_name(run))
-        content = read_operator(operator := operator_of(hamiltonian))
+        content = read_operator(operator := operator_of(loss := hamiltonian))
         earlier = intact_problem(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         loaded, stated = load_circuit_for(circuit, operator), spin_order or stored_order
         require_one_start(start, determinants=determinants)
-        loaded, origin = started_from(connection, options, loaded, start)
-        problem = load_problem(
-            start_for(content, determinants, loaded, stated),
-            operator if isinstance(operator, SpinLattice) else content,
-            stated,
-            checks_fit=not origin,
-        )
-        problem = with_spin_order(problem, entry, stored_order)
-        problem, terms = with_loss(connection, options, problem, hamiltonian, origin)
-        labels = order_label(problem) | readout_label(loaded, entry)
-        settings = settings_of(terms, entry)
+        loaded, states = start_for(content, determinants, loaded, stated), states_in(start, loss)
+        question, labels = _question_of(loaded, content, loss, states), readout_label(loaded, entry)
+        is_alike = earlier and _has_operator(earlier, content, loss, stated)
+        is_named = partial(names_its_states, connection, options, question=question, states=states)
+        if entry and earlier and is_alike and is_named(entry):
+            problem, settings = earlier, entry.spec.settings
+        else:
+            start, loss = at_one_step(connection, options, start, loss)
+            labels |= states_label(connection, question, states, states_in(start, loss))
+            loaded, origin = started_from(connection, options, loaded, start)
+            given = operator if isinstance(operator, SpinLattice) else content
+            problem = load_problem(loaded, given, stated, checks_fit=not origin)
+            problem = with_spin_order(problem, entry, stored_order)
+            problem, terms = with_loss(connection, options, problem, loss, origin)
+            gain, settings = gain_of(loss, problem.hamiltonian), settings_of(terms)
+            problem = in_stored_terms(connection, ref, entry, problem, gain)
+        labels |= order_label(problem)
         with connection.client.proposer(ref, problem, settings, options, labels, announce) as own:
             if replay and own.known_steps:
                 log.info("The run's first %d answers come from its ledger.", own.known_steps)
             yield Objective(own, problem.circuit, 0 if replay else own.known_steps)
+
+
+def _question_of(
+    circuit: Circuit, content: PauliSum | Molecule, loss: LossLike, states: list[StateLike]
+) -> str:
+    """Hash all that a program gives, but for its states and its Hamiltonian's terms."""
+    own = loss if isinstance(loss, Loss) else Loss(content)
+    weights = own.energy, own.variance, [weight for weight, _ in own.fidelities]
+    electrons = content.electrons if isinstance(content, Molecule) else None
+    return codec.content_hash(codec.encode((circuit, weights, len(states), electrons)))
+
+
+def _has_operator(
+    stored: Problem, content: PauliSum | Molecule, loss: LossLike, order: SpinOrder | None
+) -> bool:
+    if order != ChemistryNotes.order_of(stored):
+        return False
+    given = load_operator(content, order or "interleaved")
+    return is_rounded_from(stored.hamiltonian, given, gain_of(loss, given))

@@ -16,7 +16,7 @@ from qshard.api.inputs import (
     load_operator,
     read_operator,
 )
-from qshard.api.losses import Loss, LossLike, operator_of, started_from, with_loss
+from qshard.api.losses import Loss, LossLike, at_one_step, operator_of, started_from, with_loss
 from qshard.api.named_states import StateLike
 from qshard.api.probing import read_probe
 from qshard.api.response_problem import planned_response
@@ -140,6 +140,7 @@ def plan(
         content = None if hamiltonian is None else read_operator(hamiltonian)
         loaded = load_circuit_for(circuit, hamiltonian)
         with connected(cluster) as connection:  # It is used only to look up the runs of states.
+            start, loss = at_one_step(connection, Options(), start, loss)
             loaded, origin = started_from(connection, Options(), loaded, start)
             order = loaded.spin_order_under(spin_order) or "interleaved"
             operator = None if content is None else load_operator(content, order)

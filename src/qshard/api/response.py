@@ -20,6 +20,7 @@ from qshard.api.response_results import GreensFunction, Spectrum, result_of
 from qshard.api.run_states import StateSource
 from qshard.api.runs import OnStep, detach_from, follow_to_end, temporary_run
 from qshard.api.spin_order import order_label, order_of_state, order_of_states
+from qshard.api.stored_terms import in_stored_terms
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinOrder, qubit_map
 from qshard.chemistry.foreign import is_fermionic
@@ -240,16 +241,14 @@ def respond(
         problem = problem_on(source, hamiltonian, operators, given.get("spin_order"))
         questions, problem = ask(problem, source), replace(problem, observables=())
         start = TargetState(np.array(source.params), None, source.stored)
-        question = codec.content_hash(codec.encode((problem, start.key, questions)))
         with temporary_run(connection, KIND) if run is None else nullcontext(run_name(run)) as name:
             ref, entry = client.look_up(name)
+            problem = in_stored_terms(connection, ref, entry, problem)
+            question = codec.content_hash(codec.encode((problem, start.key, questions)))
             if entry and entry.spec.kind == KIND:
-                problem, settings = client.problem(ref), entry.spec.settings
-                if codec.decode(settings, ResponseSettings).question != question:
-                    raise InputError(
-                        "this run was started with another state, Hamiltonian or operators. Give "
-                        "the same to go on with it, or choose another --run"
-                    )
+                measured = codec.decode(entry.spec.settings, ResponseSettings)
+                settings = codec.encode(replace(measured, state=start, question=question))
+                problem = client.problem(ref)
             else:
                 problem, settings = _new_run(
                     connection, options, source, problem, questions, question, steps

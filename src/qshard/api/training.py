@@ -27,7 +27,15 @@ from qshard.api.inputs import (
     read_operator,
     show_reference,
 )
-from qshard.api.losses import LossLike, operator_of, settings_of, started_from, with_loss
+from qshard.api.losses import (
+    LossLike,
+    at_one_step,
+    gain_of,
+    operator_of,
+    settings_of,
+    started_from,
+    with_loss,
+)
 from qshard.api.named_states import StateLike
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
@@ -35,6 +43,7 @@ from qshard.api.run_states import readout_label
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.spin_order import order_label
 from qshard.api.starts import require_one_start, start_for
+from qshard.api.stored_terms import in_stored_terms
 from qshard.api.warm_start import (
     EarlierResult,
     inherited_order,
@@ -106,6 +115,7 @@ def train(
         readout = readout_label(circuit, entry)
         if params is not None:
             circuit, params = load_point(circuit, params)
+        start, loss = at_one_step(connection, options, start, loss)
         circuit, origin = started_from(connection, options, circuit, start)
         if warm_start is not None:
             local_path(warm_start)  # The label keeps it as it is written.
@@ -156,6 +166,8 @@ def train(
             raise InputError("limits are for a circuit that grows, so give a pool too")
         problem = with_spin_order(problem, entry, stored_order)
         problem, terms = with_loss(connection, options, problem, loss, origin)
+        gain = gain_of(loss, problem.hamiltonian)
+        problem = in_stored_terms(connection, ref, entry, problem, gain)
         labels |= order_label(problem) | readout
         events = connection.client.train(
             ref,
@@ -165,7 +177,7 @@ def train(
             steps,
             save_state,
             options,
-            settings=settings_of(terms, entry),
+            settings=settings_of(terms),
             labels=labels,
         )
         return detach_from(connection, events) if detach else follow(connection, events, on_step)

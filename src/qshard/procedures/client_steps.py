@@ -44,6 +44,8 @@ class ClientSteps(Training):
         return not (self.proposal and self.proposal.step == self.step + 1)
 
     def actions(self, stops: Sequence[int]) -> Actions:
+        yield from self._repair_saved()
+        yield from self._save_result()
         while self.has_steps_left or (not self.repair_only and (yield AwaitClient())):
             assert self.proposal
             _, point, wants_gradient = self.proposal

@@ -45,10 +45,6 @@ class EvolutionSettings(Struct, frozen=True, eq=False):
     names: tuple[str, ...] = field(name="names")
     """Of the problem's observables."""
 
-    @property
-    def key(self) -> tuple[object, ...]:
-        return self.start.key, self.times.tobytes(), self.names
-
 
 class EvolutionRecord(Struct, frozen=True):
     """The run's own data in its log entry."""
@@ -73,11 +69,20 @@ class TimeEvolution(Procedure):
     """
 
     command = "evolve"
+    other_settings = (
+        "another state, other times or other names. Give the same to go on with it, or evolve its "
+        "last state in another --run"
+    )
     loads_vectors = rehearses_hamiltonian = True
 
     @classmethod
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
         return (codec.decode(settings, EvolutionSettings).start,)
+
+    @classmethod
+    def question_in(cls, settings: bytes) -> object:
+        given = codec.decode(settings, EvolutionSettings)
+        return given.start.vector, given.times.tobytes(), given.names
 
     @classmethod
     def total_steps(cls, settings: bytes, given: int) -> int:

@@ -115,6 +115,8 @@ class Procedure:
 
     command: ClassVar[str]
     """The qshard command that starts such a run."""
+    other_settings: ClassVar[str] = "other inputs: its settings differ. Choose another --run"
+    """Ends the message that refuses a call whose settings ask another question than its run's."""
     needs_client: ClassVar[bool] = False
     """Whether its result is the answers to that command's queries, so that `resume` is refused."""
     loads_vectors: ClassVar[bool] = False
@@ -150,6 +152,11 @@ class Procedure:
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
         """List the further states that the ranks of a run with these settings make or load."""
         return ()
+
+    @classmethod
+    def question_in(cls, settings: bytes) -> object:
+        """Give all of the settings that results depend on, and not where states' files are."""
+        return settings
 
     @classmethod
     def total_steps(cls, settings: bytes, given: int) -> int:

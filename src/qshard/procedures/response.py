@@ -67,11 +67,20 @@ class Response(Procedure):
     """
 
     command = "spectrum"
+    other_settings = (
+        "another state, Hamiltonian or operators. Give the same to go on with it, or choose "
+        "another --run"
+    )
     loads_vectors = rehearses_hamiltonian = may_end_early = True
 
     @classmethod
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
         return (codec.decode(settings, ResponseSettings).state,)
+
+    @classmethod
+    def question_in(cls, settings: bytes) -> object:
+        given = codec.decode(settings, ResponseSettings)
+        return given.state.ray, given.question
 
     @classmethod
     def total_steps(cls, settings: bytes, given: int) -> int:

@@ -27,12 +27,17 @@ class StagedSimulation(Procedure):
     """The job of `simulate --run`. Its milestone is the number of passes that are saved."""
 
     command = "simulate"
+    other_settings = "another start. Give the same to go on with it, or choose another --run"
     needs_client = loads_vectors = proves_a_sample = True
 
     @classmethod
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
         """The settings are the state on which the circuit acts, if that is a stored one."""
         return (codec.decode(settings, TargetState),) if settings else ()
+
+    @classmethod
+    def question_in(cls, settings: bytes) -> object:
+        return codec.decode(settings, TargetState).vector
 
     @property
     def _origin(self) -> StoredVector | None:

@@ -57,6 +57,10 @@ class Training(Procedure):
     """The job of `train` and `solve` for a fixed circuit. Its data is the entry's manifest."""
 
     command = "train or solve"
+    other_settings = (
+        "other weights or states in its loss, or another start. Give the same ones to go on with "
+        "it, or choose another --run, with --warm-start for this one's parameters"
+    )
     _ranks_hold_optimizer = False
     _relaxing_problem: SplitProblem | None = None
 
@@ -64,6 +68,11 @@ class Training(Procedure):
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
         """The settings are the terms of a loss, if that is not the energy."""
         return codec.decode(settings, LossTerms).targets if settings else ()
+
+    @classmethod
+    def question_in(cls, settings: bytes) -> object:
+        """The phase of a start is in the problem."""
+        return codec.decode(settings, LossTerms).key
 
     @property
     def _loss(self) -> LossTerms | UnsetType:
@@ -97,12 +106,18 @@ class Training(Procedure):
 
     def actions(self, stops: Sequence[int]) -> Actions:
         self._ranks_hold_optimizer = False
+        yield from self._repair_saved()
+        while self.has_steps_left:
+            yield from self._advance()
+        yield from self._save_result()
+
+    def _repair_saved(self) -> Actions:
         if self.files_are_damaged and (saved := self.entry.saved):
             message = f"the state of step {saved.step} was computed and saved again"
             name = WHOLE if self._lacks_singles else PSI
             yield from self._store(saved.step, saved.params, saved.state.digest, message, name)
-        while self.has_steps_left:
-            yield from self._advance()
+
+    def _save_result(self) -> Actions:
         if result := self._unsaved_result:
             yield from self._store(result.step, result.params, result.digest)
 

@@ -33,6 +33,16 @@ class TargetState(Struct, frozen=True, eq=False):
             self.stored.state.digest if self.stored else None,
         )
 
+    @property
+    def ray(self) -> tuple[object, ...]:
+        """Like `key`, but with the stored state's shape. Fidelities and spectra need no more."""
+        return self.key, self.stored and self.stored.state.content
+
+    @property
+    def vector(self) -> tuple[object, ...]:
+        """Like `ray`, but with the stored state's phase."""
+        return self.ray, self.stored and self.stored.state.phase
+
 
 class LossTerms(Struct, frozen=True):
     """The weights of the energy, of the variance and of the fidelity with each target."""
@@ -49,7 +59,7 @@ class LossTerms(Struct, frozen=True):
 
     @property
     def key(self) -> tuple[object, ...]:
-        return self.energy, self.variance, self.fidelities, *(each.key for each in self.targets)
+        return self.energy, self.variance, self.fidelities, *(each.ray for each in self.targets)
 
 
 class HeldTarget(Struct, frozen=True):

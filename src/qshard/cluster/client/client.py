@@ -215,11 +215,15 @@ class Client:
             submission.require_current_plan(entry, partial(self._stored_object, run), steps)
             submission.require_storage(entry, options)
         if has_client := entry.spec.kind == client_steps.KIND:
-            goal = replace(goal, steps=UNLIMITED_STEPS, save_state="never")
-            if steps or save_state or not (replan or from_audit):
+            goal = replace(goal, steps=UNLIMITED_STEPS, save_state=save_state or "never")
+            if (
+                steps
+                or save_state not in (None, "final")
+                or not (replan or from_audit or save_state)
+            ):
                 raise InputError(
                     f"a program owns the optimizer of {run.name}. Run that program again to go "
-                    "on. Here only --replan and --from-audit apply"
+                    "on. Here only --replan, --from-audit and --save-state final apply"
                 )
         creation = calls.Creation(entry.spec)
         events = self._submit(calls.Submit(run, goal, creation, new_plan, from_audit=from_audit))
@@ -421,7 +425,6 @@ class Client:
         settings = (
             codec.encode(TargetState(params[:0], None, request.stored)) if request.stored else b""
         )
-        settings = entry.spec.settings if entry and settings else settings  # It may name old files.
         creation = submission.creation_for(
             "simulate", entry, problem, params, None, plan, stored, settings
         )

@@ -88,6 +88,8 @@ def creation_for(
     params, count = np.array(params, np.float64), len(problem.circuit.parameters)
     if params.shape != (count,) or not np.isfinite(params).all():
         raise InputError(f"the circuit needs {count} finite parameters, not {params}")
+    sources = (each.stored for each in procedure_of(kind).targets_in(settings))
+    settings = _as_stored(kind, entry, settings)
     planned = b"" if entry else plan_at(kind, params, plan, optimizer, settings)
     encoded = codec.encode(problem)
     if entry and codec.content_hash(encoded) != entry.spec.problem:
@@ -114,7 +116,17 @@ def creation_for(
         from qshard.optimizers.first_gradient import first_gradient
 
         spec = replace(spec, first_gradient=first_gradient(problem, params))
-    return calls.Creation(spec, encoded, planned)
+    return calls.Creation(spec, encoded, planned, tuple(filter(None, sources)))
+
+
+def _as_stored(kind: str, entry: RunEntry | None, settings: bytes) -> bytes:
+    """Compare a call's settings with its run's. Return those, which may name other files."""
+    if not (entry and entry.spec.kind == kind and entry.spec.settings and settings):
+        return settings  # The run refuses any difference.
+    procedure = procedure_of(kind)
+    if procedure.question_in(entry.spec.settings) != procedure.question_in(settings):
+        raise InputError(f"this run was started with {procedure.other_settings}")
+    return entry.spec.settings
 
 
 class PlanMaker:

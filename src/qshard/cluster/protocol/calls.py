@@ -17,6 +17,7 @@ from qshard.cluster.protocol.orders import KeepAlive, Shutdown
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
+from qshard.rank.loss_terms import StoredVector
 from qshard.rank.queries import Query
 from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
 from qshard.storage.history import StoredAnswer
@@ -69,6 +70,8 @@ class Creation(Struct, frozen=True, eq=False):
     problem: bytes = b""
     plan: bytes = b""
     """The plan is left out for a run that exists. Then `spec` must match that run."""
+    sources: tuple[StoredVector, ...] = ()
+    """The stored states that it reads, where this call has found them."""
 
 
 class _ClientMessage(Struct, frozen=True, eq=False, tag=True):
