@@ -112,14 +112,16 @@ def test_a_loss_is_part_of_its_run_and_needs_its_target_s_run(cluster, tmp_path)
     with pytest.raises(InputError, match="started with other inputs"):
         qshard.train(CIRCUIT, HUBBARD, START, run=tmp_path / "r", steps=6, cluster=cluster)
     for file in (tmp_path / "ground/shards").glob("*/*.shard"):
-        file.unlink()
+        file.write_bytes(b"")  # The run's own links share that.
     assert qshard.resume(tmp_path / "r", steps=4, cluster=cluster).step == 4
     assert not qshard.verify(tmp_path / "ground", cluster=cluster).problems
     resumed = train(3, 6, ranks=1)
     assert (resumed.energy, resumed.params.tobytes()) == (whole.energy, whole.params.tobytes())
     shutil.rmtree(tmp_path / "ground")
+    assert qshard.resume(tmp_path / "r", steps=7, cluster=cluster).step == 7
+    shutil.rmtree(tmp_path / "r/shards")
     with pytest.raises(InputError, match=r"needs a state of .*ground"):
-        qshard.resume(tmp_path / "r", steps=7, cluster=cluster)
+        qshard.resume(tmp_path / "r", steps=8, cluster=cluster)
 
 
 @pytest.mark.parametrize(

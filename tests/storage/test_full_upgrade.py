@@ -99,7 +99,7 @@ def stop_on_a_full_disk(folder, state):
         changing=lambda _: asyncio.Lock(), unreadable={state == "waiting" and "a"}, end=end
     )
     scheduler.store_queue.side_effect = lambda: lease.store(1)
-    runs = LeaderRuns(ledger, scheduler, Mock(), RunContext(Mock(), 1, 30, False, Mock()))
+    runs = LeaderRuns(ledger, scheduler, Mock(), RunContext(Mock(), 1, 30, False, Mock(), Mock()))
     runs.job_of = lambda *_: job
     copies = {*disk.glob("runs/a/*/objects/*.copy")}
     asyncio.run(RunChanges(runs).stop(Stop(run=RunRef("a"), request="request")))

@@ -44,7 +44,7 @@ class FilePlace(Protocol):
         """List what this folder holds. One that cannot be found holds nothing."""
 
     def remove(self) -> None:
-        """Remove this folder with all that it holds, as far as that is possible now."""
+        """Remove this file, or this folder with all in it, as far as that is possible now."""
 
     def remove_if_empty(self) -> None: ...
 
@@ -118,6 +118,8 @@ class DiskPlace:
 
     def remove(self) -> None:
         shutil.rmtree(self._path, ignore_errors=True)
+        with suppress(OSError):
+            self._path.unlink()
 
     def remove_if_empty(self) -> None:
         with suppress(OSError):

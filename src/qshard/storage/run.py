@@ -341,6 +341,11 @@ class Run(RunView):
         fields = back.fields_for(self.entry) | {"former": None}
         self._write_plan(former.plans[0], former.arithmetic, activity, fields)
 
+    def drop_former(self) -> None:
+        """Give up what a restart has set aside, since the new plan has reached the goal."""
+        self._require_epoch()
+        self._write("note", None, (), former=None)
+
     def _has_plan(self, plans: Sequence[str], made_for: int, plan: str, arithmetic: int) -> bool:
         """Tell whether a new plan is one of these, and they need no other to mend them."""
         with suppress(DamagedError):

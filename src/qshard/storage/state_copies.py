@@ -65,8 +65,7 @@ def copy_state(
 def _copy_file(source: FilePlace, target: FilePlace) -> None:
     chunk = memoryview(bytearray(_CHUNK_BYTES))
     with source.reading(lambda: None) as file:
-        if isinstance(target, DiskPlace):  # An interrupted copy may have left a part.
-            Path(str(target)).unlink(missing_ok=True)
+        target.remove()  # An interrupted copy may have left a part.
         with target.writing(lambda: None) as write:
             while count := file.readinto(chunk):
                 write(chunk[:count])

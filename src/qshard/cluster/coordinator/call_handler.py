@@ -21,6 +21,7 @@ from qshard.cluster.coordinator.run_questions import RunQuestions
 from qshard.cluster.coordinator.scheduler import Scheduler
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.coordinator.survey import Surveyor
+from qshard.cluster.coordinator.targets import copy_at_rest
 from qshard.cluster.node.limits import limits_as_refusals
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, records
@@ -61,6 +62,7 @@ class CallHandler:
             timeouts.ledger_s,
             settings.private,
             lambda vector, options: recompute_for_a_run(self._runs, vector, options),
+            lambda reader, vector, lost: self._changes.sources.find(reader, vector, lost),
         )
         context = context._replace(log_of=ledger.run_log) if ledger else context
         self._runs = runs = LeaderRuns(ledger, scheduler, surveyor, context)
@@ -134,7 +136,7 @@ class CallHandler:
             case calls.Simulate():
                 return await self._changes.attend(call, tell)
             case calls.Propose():
-                return await answer_proposal(self._runs, call, tell)
+                return await self._propose(call, tell)
             case calls.Survey():
                 return await self._runs.surveyor.survey(call)
             case calls.ListQueue():
@@ -145,6 +147,15 @@ class CallHandler:
                 await self.scheduler.set_drained(call)
                 return calls.Done()
         raise InputError(f"the leader does not answer {type(call).__name__}")
+
+    async def _propose(self, call: calls.Propose, tell: Tell) -> calls.Answers:
+        """Answer a program. When it opens its run, have the states that this reads kept."""
+        if call.step or call.is_last:
+            return await answer_proposal(self._runs, call, tell)
+        async with self._changes.sources.kept_for(call.run.name, call.creation):
+            answers = await answer_proposal(self._runs, call, tell)
+        await copy_at_rest(self._runs, answers.run, call.creation.spec)
+        return answers
 
 
 async def _completed(change: Coroutine[None, None, calls.Reply]) -> calls.Reply:

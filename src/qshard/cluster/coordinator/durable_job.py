@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import NamedTuple
@@ -16,14 +16,10 @@ from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
-from qshard.cluster.coordinator.other_runs import (
-    MOST_REPAIRS,
-    LostTargetError,
-    with_readable_files,
-)
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
+from qshard.cluster.coordinator.targets import Targets
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind
@@ -87,8 +83,7 @@ class DurableJob(RunJob):
         self._detour: _Detour | None = None
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
-        self._lost_target: LostTargetError | None = None
-        self._repairs_by_step: Counter[int] = Counter()
+        self._targets = Targets(self)
         self.called = asyncio.Event()
         """A client sets it once it has given the procedure more steps, or has none left."""
         self.is_in_the_way: Callable[[], bool] = lambda: True
@@ -167,9 +162,12 @@ class DurableJob(RunJob):
         return is_adopted
 
     async def prepare(self) -> bool:
+        if self._unread and not await self._targets.are_intact():
+            self._unread, self._may_be_intact = "", False  # Its own files may be intact.
         if needs_ranks := await super().prepare():
             self._audits.require_no_doubt()
-            await self._find_targets()
+        await self._targets.find(needs_ranks, self._are_targets_unread)
+        self._are_targets_unread = False
         if self._detour:
             self.load = self._detour.load
         return needs_ranks
@@ -178,7 +176,7 @@ class DurableJob(RunJob):
         self._begun, group.doubted, audits = deque(), self._doubted, self._audits
         started = self._next_save_at = clock.now()
         self.checkpoints.begin_anew()
-        await self._bring_targets(group)
+        await self._targets.bring(group.seats)
         await audits.conclude_inquiry(group)
         if not await self._prove(group):
             return Reason.NEW_PLAN
@@ -247,35 +245,6 @@ class DurableJob(RunJob):
     async def reproduce(self, group: RankGroup, proof: Ask) -> None:
         """Raise `DigestMismatchError` unless the ranks compute what the ledger holds."""
         group.checked_answer(proof, await self._ask(group, proof))
-
-    async def _find_targets(self) -> None:
-        """Name the files of other runs that the ranks will load.
-
-        If some are lost, raise `LostTargetError`, so that the runner gives the job's room up. The
-        next call waits until their run has computed them again.
-        """
-        lost, self._lost_target = self._lost_target, None
-        if lost:
-            if self._repairs_by_step[self.step] >= MOST_REPAIRS:
-                raise DamagedError(f"{lost}, though they were computed again")
-            self.has_waited = True
-            self.announce("queued", f"{lost}. It waits until they are computed again")
-            await self.enter("queued")
-            is_repaired = await self.context.recompute(lost.vector, self.options)
-            self._repairs_by_step[self.step] += is_repaired
-        targets, was_unread = self.procedure.targets, self._are_targets_unread
-        try:
-            found = [await with_readable_files(self.context, each, was_unread) for each in targets]
-        except LostTargetError as error:
-            self._lost_target = error
-            raise
-        self.procedure.targets, self._are_targets_unread = tuple(found), False
-
-    async def _bring_targets(self, group: RankGroup) -> None:
-        """Have the ranks' machines fetch the files of other runs that they will load."""
-        for target in self.procedure.targets:
-            if (stored := target.stored) and (homes := self.context.store.homes):
-                await homes.bring(stored.run, files_of_states(stored.state), group.seats)
 
     async def _await_client(self, group: RankGroup) -> bool:
         """Tell whether another step is asked for, before the idle ranks hold anything up."""

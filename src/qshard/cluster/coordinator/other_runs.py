@@ -1,6 +1,7 @@
 """Finds the files of a vector that another run has stored, for the ranks that are to load it."""
 
 import asyncio
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from qshard.cluster.coordinator.run_job import RunContext
 from qshard.cluster.protocol import calls, records
 from qshard.errors import InputError, QshardError
 from qshard.procedures.kinds import procedure_at
-from qshard.rank.loss_terms import StoredVector, TargetState
+from qshard.rank.loss_terms import StoredVector
 from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.kept_states import kept_state
 from qshard.storage.ledger import DamagedError
@@ -22,11 +23,11 @@ MOST_REPAIRS = 3
 
 
 class LostTargetError(DamagedError):
-    """A run needs another run's `vector`, of which no intact files are left."""
+    """A run needs other runs' vectors, of which no intact files are left."""
 
-    def __init__(self, vector: StoredVector) -> None:
-        super().__init__(f"this run needs a state of {vector.run}, whose files are lost or damaged")
-        self.vector = vector
+    def __init__(self, vectors: Iterable[StoredVector]) -> None:
+        runs = " and of ".join(dict.fromkeys(vector.run for vector in vectors))
+        super().__init__(f"this run needs a state of {runs}, whose files are lost or damaged")
 
 
 async def as_stored(context: RunContext, vector: StoredVector) -> StoredVector:
@@ -55,10 +56,14 @@ async def as_stored(context: RunContext, vector: StoredVector) -> StoredVector:
     return StoredVector(vector.run, identity_of(entry.spec), state)
 
 
-def can_repair(entry: RunEntry, state: StoredState) -> bool:
-    """Tell whether a run can compute a state again. One that it has replaced is only kept."""
+def require_repairable(run: str, entry: RunEntry, state: StoredState) -> None:
+    """Refuse to wait for a lost state that a run only keeps, since it has gone on from there."""
     is_own = any(saved.state.content == state.content for saved in entry.vectors.values())
-    return is_own or state.digest in procedure_at(entry).awaited_digests
+    if not (is_own or state.digest in procedure_at(entry).awaited_digests):
+        raise DamagedError(
+            f"the files of that state are lost or damaged, and {run} has replaced it, so it cannot "
+            "compute it again. Any other run that gets the same bits will do"
+        )
 
 
 def _files_in(entry: RunEntry, wanted: StoredState) -> StoredState | None:
@@ -67,19 +72,3 @@ def _files_in(entry: RunEntry, wanted: StoredState) -> StoredState | None:
     if found not in vectors and wanted.digest in procedure_at(entry).awaited_digests:
         return replace(wanted, attempt=None, file_hashes=b"")
     return found
-
-
-async def with_readable_files(
-    context: RunContext, target: TargetState, was_unread: bool
-) -> TargetState:
-    """Name the files that a run's target has now. After ranks failed to read them, mend them."""
-    if not target.stored:
-        return target
-    try:
-        found = await as_stored(context, target.stored)
-    except InputError as error:
-        raise InputError(f"this run needs a state of {target.stored.run}, but {error}") from error
-    is_lost = not found.state.attempt
-    if is_lost or (was_unread and not await context.store.mend(found.run, [found.state], True)):
-        raise LostTargetError(found)
-    return replace(target, stored=found)

@@ -13,7 +13,7 @@ from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
-from qshard.cluster.coordinator.other_runs import can_repair
+from qshard.cluster.coordinator.other_runs import require_repairable
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.events import Event, Notice
 from qshard.cluster.protocol.goals import goal_for
@@ -23,7 +23,6 @@ from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_at
 from qshard.progress import Progress
 from qshard.rank.loss_terms import StoredVector
-from qshard.storage.ledger import DamagedError
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
@@ -84,11 +83,8 @@ async def _recompute(
 ) -> bool:
     ref, scheduler = calls.RunRef(vector.run, vector.identity), runs.scheduler
     view = await runs.existing(RunView, ref)
-    if vector.state.attempt in view.entry.attempts and not can_repair(view.entry, vector.state):
-        raise DamagedError(
-            f"a state of {ref.name} is lost or damaged, and that run has replaced it, so it cannot "
-            "compute it again. Any other run that gets the same bits will do"
-        )
+    if vector.state.attempt in view.entry.attempts:
+        require_repairable(ref.name, view.entry, vector.state)
     plan = await asyncio.to_thread(records.blob_of, view, view.spec.plan)
     ranks = vector.state.ownership.ranks
     options = replace(options, ranks=ranks, min_ranks=1, ranks_by_forecast=False)

@@ -13,6 +13,7 @@ from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell, has_receipt
 from qshard.cluster.coordinator.run_job import RunJob
+from qshard.cluster.coordinator.sources import Sources
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Result
@@ -41,7 +42,7 @@ class RunChanges:
 
     def __init__(self, runs: LeaderRuns) -> None:
         self._runs, self._scheduler, self._context = runs, runs.scheduler, runs.context
-        self._surveyor = runs.surveyor
+        self._surveyor, self.sources = runs.surveyor, Sources(runs)
 
     async def require_room(self, call: calls.Submit) -> None:
         """Refuse a submission whose plan would not fit.
@@ -55,6 +56,10 @@ class RunChanges:
                 await self._require_room_for(call, plan)
 
     async def submit(self, call: calls.Submit) -> calls.Accepted:
+        async with self.sources.kept_for(call.run.name, call.creation, bool(call.new_plan)):
+            return await self._submit(call)
+
+    async def _submit(self, call: calls.Submit) -> calls.Accepted:
         async with self._scheduler.changing(call.run.name):
             name, jobs_before = call.run.name, {job.key for job in self._scheduler.runners}
             run = await self._runs.open(call.run, call.creation)
@@ -83,6 +88,10 @@ class RunChanges:
 
         A job that was inherited has neither, so it gives way to the first client that comes.
         """
+        async with self.sources.kept_for(call.run.name, call.creation, bool(call.new_plan)):
+            return await self._attend(call, tell)
+
+    async def _attend(self, call: calls.Simulate, tell: Tell) -> Result:
         name = call.run.name
         while True:
             async with self._scheduler.changing(call.run.name):  # The run may be being deleted.
@@ -254,8 +263,12 @@ class RunChanges:
         """
         if self._surveyor.runs is None:
             raise InputError("a private cluster has no ledger to delete from")
-        with self._surveyor.runs.deleting(run.name):
-            return await self._delete(run)
+        read = await self.sources.read_by(run.name)
+        try:
+            with self._surveyor.runs.deleting(run.name):
+                return await self._delete(run)
+        finally:
+            await self.sources.release(read)
 
     async def _delete(self, run: RunRef) -> calls.Done:
         name, store, saved = RunName(self._runs.log_of(run.name)), self._context.store, None
@@ -268,6 +281,7 @@ class RunChanges:
                     if job := self._scheduler.job_of(run.name):
                         _require_not_ending(job)
                         raise InputError(f"{run.name} is {job.state}. Stop it before deleting it")
+                    await self.sources.require_unread(run.name)
                     try:
                         await self._with_room(run.name, self._scheduler.store_queue)
                         fault_point("run.deleting")

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -31,7 +31,7 @@ from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.directory import RunFolder
 from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import DamagedError, FencedError, Log, UnavailableError
-from qshard.storage.manifest import Activity, RunEntry, progress_of
+from qshard.storage.manifest import Activity, KeptState, RunEntry, progress_of
 from qshard.storage.retention import CHECKPOINT
 from qshard.storage.run import Run
 from qshard.storage.saved_files import Writers, files_of_entry, files_of_states
@@ -62,6 +62,8 @@ class RunContext(NamedTuple):
     is_private: bool
     recompute: Callable[[StoredVector, JobOptions], Awaitable[bool]]
     """Has another run compute its lost vector again. False if a job of that run did it."""
+    find: Callable[[str, StoredVector, Collection[str]], Awaitable[StoredVector]]
+    """Names the files of a state that the run of this name reads, as `Sources.find`."""
     log_of: Callable[[str], Log] = _folder_log
     """Finds any run's log by its name."""
 
@@ -342,6 +344,10 @@ class RunJob(Job):
 
         await self._write(change)
 
+    async def keep(self, change: Callable[[RunEntry], tuple[KeptState, ...]]) -> None:
+        """Change the states that the run keeps, while the job goes on undisturbed."""
+        await self._write(lambda run, _: run.keep(change, self.context.term))
+
     async def catch_up(self) -> None:
         """A write goes on in its thread when the task that awaits it is cancelled."""
         with suppress(UnavailableError, FencedError):  # The next write meets the same.
@@ -408,10 +414,18 @@ class RunJob(Job):
     async def conclude(self, state: JobState, message: str) -> None:
         """Record the end, and remove the files that only older entries name.
 
-        A plan or options that no ranks could run give way to the old ones.
+        A plan or options that no ranks could run give way to the old ones. So does a plan that
+        has failed before it could replace the old one's vectors.
         """
-        before = self._before_change
-        if state == "refused" and before and progress_of(before) == progress_of(self.entry):
+        before, former = self._before_change, self.entry.former
+        if former and state != "stopped" and not self._holds_run:
+            await self._take_run(None)
+        if former and state == "done":
+            await self.write(lambda run, _: run.drop_former())
+        elif former and state in ("refused", "failed"):
+            self.goal = codec.decode(former.job, Goal) if former.job else self.goal
+            await self.write(lambda run, _: run.undo_replan(self.activity(state, message)))
+        elif state == "refused" and before and progress_of(before) == progress_of(self.entry):
             self.goal = records.goal_of(before) or self.goal
             if before.spec.plan != self.entry.spec.plan:
                 with suppress(DamagedError):

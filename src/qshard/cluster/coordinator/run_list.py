@@ -3,12 +3,16 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 from qshard.cluster.protocol import records
 from qshard.cluster.protocol.status import JobStatus
 from qshard.errors import InputError
+from qshard.procedures.kinds import may_be_read, vectors_read_by
 from qshard.storage.ledger import DamagedError, Ledger, UnavailableError, is_answering
+from qshard.storage.manifest import RunEntry
 from qshard.storage.names import is_taken
+from qshard.storage.state import Content
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import clock
 
@@ -18,6 +22,15 @@ _SLOW_LISTING_SERVES_S = 30
 _LONGEST_LISTING_S = 5
 _MOST_AWAITED_READS = 16
 """A caller that can do without some runs waits for no more reads than these."""
+
+
+class StateUse(NamedTuple):
+    """The stored states that one run has for others to read, and those that it reads."""
+
+    held: set[Content]
+    kept: set[Content]
+    read: dict[Content, str]
+    """With the run that it was given for each."""
 
 
 class RunList:
@@ -35,6 +48,7 @@ class RunList:
         self._runs: dict[str, JobStatus] = {}
         self._newest_entries: dict[str, int] = {}
         """Of each name's log, when it was read."""
+        self._uses: dict[str, StateUse] = {}
         self._changed: set[str] = set()
         self._being_read: set[str] = set()
         self._deleting: list[str] = []
@@ -92,6 +106,13 @@ class RunList:
             self.left_out = self._changed | self._being_read
         return [self._runs[name] for name in sorted(self._runs.keys() - self.left_out)]
 
+    async def state_uses(self) -> dict[str, StateUse]:
+        """Tell which runs have or read stored states. A run that goes on may have others by now."""
+        await self.list_afresh()
+        await self.current()
+        async with self._reading:
+            return dict(self._uses)
+
     async def _list(self) -> Exception | None:
         began = clock.now()
         try:
@@ -125,6 +146,7 @@ class RunList:
 
     def _read(self, name: str, has_failed: bool = False) -> tuple[int | None, JobStatus | None]:
         newest = None
+        self._uses.pop(name, None)
         try:
             log = self._ledger.run_log(name)
             newest = max(log.entries(), default=None)
@@ -141,6 +163,8 @@ class RunList:
             if isinstance(error, NoSuchRunError) and name in self._deleting:
                 return newest, None
             return newest, JobStatus(name, "failed")
+        if use := _use_of(entry):
+            self._uses[name] = use
         goal, state = records.goal_of(entry), records.resting_state(entry)
         return newest, JobStatus(
             name,
@@ -150,3 +174,12 @@ class RunList:
             goal.options.priority if goal else 0,
             committed_at=records.committed_at(entry),
         )
+
+
+def _use_of(entry: RunEntry) -> StateUse | None:
+    with suppress(InputError):  # A later release's kind of run.
+        held = {state.content for state in entry.states} if may_be_read(entry) else set()
+        read = {vector.state.content: vector.run for vector in vectors_read_by(entry.spec)}
+        if held or read:
+            return StateUse(held, {each.state.content for each in entry.kept}, read)
+    return None
