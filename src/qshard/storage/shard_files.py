@@ -271,6 +271,7 @@ def _read(
     size = (record.stop - record.start) * _DOUBLE_BYTES
     hasher = xxhash.xxh3_128()
     try:
+        fault_point("shard.reading", shard=shard, attempt=str(state.attempt))
         with place.reading(on_progress) as file:
             # A file of another size is hashed too: it may be that of a shard of that size.
             if (found := file.seek(0, os.SEEK_END)) != size:

@@ -358,12 +358,21 @@ class Client:
         return codec.decode(self._stored_object(run, "plan"), _PlanShape).space
 
     def answers(self, run: RunSnapshot) -> list[StoredAnswer]:
-        """Read one for each step of a run whose kind keeps them."""
-        series, found = run.entry.answers, list[StoredAnswer]()
-        for page in range(series.pages):
-            call = calls.FetchAnswers(self._ref(run), page * series.page_rows + 1)
-            found += self._backend.read(call, calls.Answers).rows
-        return [*found, *series.recent]
+        """Read one for each step of a run whose kind keeps them, or raise `HistoryGapError`."""
+        found, gaps = self.surviving_answers(run)
+        if gaps:
+            raise records.HistoryGapError(f"{gaps}. Compute them again in another run")
+        return [*found.values()]
+
+    def surviving_answers(self, run: RunSnapshot) -> tuple[dict[int, StoredAnswer], str]:
+        """Read the answers that are not lost, by their steps from 0, and name the others."""
+        series, found, gaps = run.entry.answers, dict[int, StoredAnswer](), []
+        for first in range(0, paged := series.pages * series.page_rows, series.page_rows):
+            call = calls.FetchAnswers(self._ref(run), first + 1, allows_gap=True)
+            page = self._backend.read(call, calls.Answers)
+            found |= enumerate(page.rows, first)
+            gaps.append(page.gap)
+        return found | dict(enumerate(series.recent, paged)), "; ".join(filter(None, gaps))
 
     def verify(self, run: str | RunRef, repair: bool = False) -> Verdict:
         """Check the stored state. `resume` also repairs it."""

@@ -96,6 +96,8 @@ class Job:
         """Of the attempts that failed since the last progress."""
         self.waits = 0
         """Counts the failures of storage since then, which are no retries."""
+        self.waits_for = ""
+        """The last of those, until ranks have been started again."""
         self.recent_failures: deque[str] = deque(maxlen=_REPRODUCED_AFTER)
         self.blamed: set[str] = set()
         """The machines that were the first suspect of one of those."""
@@ -252,7 +254,7 @@ class Job:
         self.state = state
 
     def launched(self, message: str) -> None:
-        self.state, self.has_started = "running", True
+        self.state, self.has_started, self.waits_for = "running", True, ""
         self.announce("started", message)
 
     def handed_over(self, message: str, work_s: float) -> asyncio.Future[None]:

@@ -57,6 +57,9 @@ class RunQuestions:
             return found
         spares = self._surveyor.spares_for(group) if group and call.with_figures else None
         is_kept = job.outlives_refusal
+        if job.waits_for and (entry := found.entry):  # The ledger may not be able to record that.
+            activity = replace(entry.activity, message=job.waits_for)
+            found = replace(found, entry=replace(entry, activity=activity))
         return replace(
             found, state=state, ranks=ranks, progress=progress, spares=spares, is_kept=is_kept
         )

@@ -18,8 +18,7 @@ from qshard.storage.ledger import UnavailableError
 from qshard.wire import clock
 
 _TRIES_OF_A_FOLDER, _TRIES_OF_OWN_DISKS = 3, 10
-_LASTING_SETTLES = 4
-"""Trouble that goes on for so many times `settle_s` is taken to last."""
+_MOST_WAITS_FOR_A_SAVE = 8
 _BYSTANDERS = 3
 """So many other machines are compared with a job's own."""
 _MOST_DOUBLINGS = 20
@@ -36,7 +35,8 @@ class StoreWaits:
         self._cluster, self._is_private = settings.cluster, settings.private
         self._membership, self._health = membership, health
         self._timeouts = settings.cluster.timeouts
-        self._lasting_s = _LASTING_SETTLES * self._timeouts.settle_s
+        self._lasting_s = self._timeouts.silence_s
+        """Trouble that goes on for so long is taken to last."""
         self._has_lacked_files = False
         self._first_at = 0.0
         """When the first failure since the job's last progress came."""
@@ -74,17 +74,18 @@ class StoreWaits:
         settle_s, files = self._timeouts.settle_s, failure.files if failure else ""
         if not job.waits:
             self._first_at, self._unread_since = now, {}
-        self._has_lacked_files |= files == "unsaved" and now - self._first_at >= self._lasting_s
+        has_lasted = now - self._first_at >= self._lasting_s or job.waits >= _MOST_WAITS_FOR_A_SAVE
+        self._has_lacked_files |= files == "unsaved" and has_lasted
         if files == "full" or (files == "unsaved" and self._has_lacked_files):
             until = "there is room" if files == "full" else "they can be saved"
             if job.go_without_saves(max(now - worked_at, settle_s / 2)):
                 job.failed("resource", f"{error}. {_WITHOUT_SAVES.format(until)}")
                 job.waits = 0  # If the ledger has no room either, that is news.
                 return 0.0
-        job.waits += 1
+        place = "store" if self._cluster.store else "shard folder" if failure else "ledger"
+        job.waits, job.waits_for = job.waits + 1, f"{error}. The job waits for the {place}"
         if job.waits == 1:
-            place = "store" if self._cluster.store else "shard folder" if failure else "ledger"
-            job.announce("failed", f"{error}. The job waits for the {place}")
+            job.announce("failed", job.waits_for)
         if failure and failure.culprits and files != "full" and self._cluster.shares_shards:
             self._to_compare = failure, machines
         # Trying the ledger costs nothing, but files are written only after the work is done again.

@@ -104,6 +104,8 @@ class FetchAnswers(_ClientMessage, frozen=True):
 
     run: RunRef
     step: int
+    allows_gap: bool = False
+    """Whether a lost page is answered with its `gap`, and not with an error."""
 
 
 class Submit(_ClientMessage, frozen=True):
@@ -221,6 +223,7 @@ class Answers(_ClientMessage, frozen=True):
 
     run: RunRef
     rows: tuple[StoredAnswer, ...]
+    gap: str = ""
 
 
 class Survey(_ClientMessage, frozen=True):

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from statistics import fmean
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -33,7 +33,7 @@ from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, ide
 from qshard.storage.names import RunName
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
-from qshard.storage.view import NoSuchRunError, RunView
+from qshard.storage.view import Gap, NoSuchRunError, RunView
 from qshard.units import UNLIMITED_STEPS
 
 View = TypeVar("View", bound=RunView)
@@ -57,11 +57,14 @@ class RunGoneError(InputError):
 
 
 class HistoryGapError(DamagedError):
-    """A part of a run's history is lost. The message names it, and `events` has all the rest."""
+    """A part of a run's history is lost. The message names it, and `events` has all the rest.
 
-    def __init__(self, message: str, events: Iterable[Event] = ()) -> None:
+    If rows of an evolution are lost, `result` is the `Evolution` at all other times.
+    """
+
+    def __init__(self, message: str, events: Iterable[Event] = (), result: Any = None) -> None:
         super().__init__(message)
-        self.events = list(events)
+        self.events, self.result = list(events), result
 
 
 def whole(found: calls.History) -> list[Event]:
@@ -97,7 +100,7 @@ def read(
             return calls.Description(None, vacancy=RunName(log).read().vacancy)
         return _with_figures(view) if call.with_figures else calls.Description(view.entry)
     if isinstance(call, calls.FetchAnswers):
-        return calls.Answers(call.run, open_run(RunView, log, call.run).answers(call.step))
+        return _answers_for(call, open_run(RunView, log, call.run))
     if isinstance(call, calls.FetchObject):
         view = open_run(RunView, log, call.run)
         try:
@@ -106,6 +109,16 @@ def read(
             _require_present(log, call.run, view)
             raise
     return _read_history(log, call.run, 0, 0)[1]
+
+
+def _answers_for(call: calls.FetchAnswers, view: RunView) -> calls.Answers:
+    try:
+        return calls.Answers(call.run, view.answers(call.step))
+    except DamagedError as error:
+        if not call.allows_gap:
+            raise
+        last = call.step + view.entry.answers.page_rows - 1
+        return calls.Answers(call.run, (), str(Gap("rows", call.step, last, str(error.__cause__))))
 
 
 def _with_figures(view: RunView) -> calls.Description:
