@@ -342,11 +342,10 @@ def _place(
         if leader == "home" and all(allows_excursions(plan.phases[name]) for name in chain):
             walked = ownership.of_home_groups
         walked_bits = inner_bits - (walked.shard_bits - ownership.shard_bits)
-        is_read_first = not phases and not plan.phases[chain[0]].passes
         walk = (
             SectorWalk(plan.shape, ownership.sector, passes, layout)
             if ownership.sector
-            else full_walk(plan.shape, walked, walked_bits, passes, layout, is_read_first)
+            else full_walk(plan.shape, walked, walked_bits, passes, layout)
         )
         if walk is None:
             return None

@@ -217,12 +217,10 @@ def full_walk(
     inner_bits: int,
     passes: Sequence[Pass],
     layout: Layout | None,
-    is_read_first: bool = False,
 ) -> LayoutWalk | None:
     """Begin a walk on the full vector, from `layout` or the best one.
 
-    None if the inner bits find no room. If the state `is_read_first`, before any of the passes, the
-    best layout has a local imaginary axis.
+    None if the inner bits find no room.
     """
     needs = [member.needed_axes(shape) for member in passes] or [shape.imaginary_mask]
     start = None if layout is None else layout[ownership.shard_bits :]
@@ -233,9 +231,6 @@ def full_walk(
         return None
     if layout is None:
         top = targets[0][-1]
-        if is_read_first and mask_of(top) & shape.imaginary_mask:
-            first = full_walk(shape, ownership, inner_bits, (), None)
-            return first and full_walk(shape, ownership, inner_bits, passes, first.layout)
         lowest = passes[0].lowest if passes else ()
         middle = members_of(((1 << shape.axes) - 1) & ~mask_of(top + lowest))
         layout = lowest + middle + top

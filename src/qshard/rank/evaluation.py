@@ -76,9 +76,8 @@ def evaluate_energy(
         state.skip("singles")
     with measuring(state, digest, ["hamiltonian"]):
         plan = state.program.plan
-        state.run(
-            "hamiltonian", part=plan.before_adjoint if plan.doubles_own_terms else slice(None)
-        )
+        part = plan.before_adjoint if plan.doubles_own_terms else slice(None)
+        state.run("hamiltonian", part=part, known=digest)
     expectation = to_float(total(state, state.work.energy_sum))
     energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
     return state.keep("results", CheckedEvaluation(energy, steps=state.work.steps))
@@ -100,16 +99,17 @@ def _change_basis(state: LocalState, prepared: Digest) -> Digest:
 
 def evaluate_gradient(
     state: LocalState,
-    norm: float,
+    prepared: Digest,
     params: Floats | None,
     variance: bool,
     relax: Relax | None = None,
 ) -> CheckedEvaluation:
     """The energy and gradient by the adjoint method, which needs a second vector, lam = H psi.
 
-    Without `params` no gradient is formed, so the angles need have no derivatives.
+    The forward sweep left psi with the digest `prepared`. Without `params` no gradient is formed,
+    so the angles need have no derivatives.
     """
-    plan, work = state.program.plan, state.work
+    plan, work, norm = state.program.plan, state.work, prepared.norm
     assert work.lam is not None
     assert not (variance and plan.shape.is_even), "an even tour leaves out half of H psi"
     if variance and plan.last_singles and plan.phases["hamiltonian"].leaving:
@@ -131,7 +131,8 @@ def evaluate_gradient(
     else:
         state.skip("singles")
     needs_h_psi = variance and plan.doubles_own_terms
-    state.run("hamiltonian", part=slice(None) if needs_h_psi else plan.before_adjoint)
+    known = None if plan.phases["basis"].passes else prepared
+    state.run("hamiltonian", part=slice(None) if needs_h_psi else plan.before_adjoint, known=known)
     if plan.shape.is_even:
         by_densities = add_tour_derivatives(state)
     spread, rest = None, slice(None)

@@ -303,8 +303,17 @@ class LocalState:
         offsets = self.ownership.offsets_in(self.mesh.rank, extract_bits(axes, layout), layout)
         return offsets[offsets >= 0], values[offsets >= 0]
 
-    def run(self, phase: str, label: str | None = None, part: slice = slice(None)) -> None:
-        """Run a phase, or `part` of its actions, and charge the time to `label`."""
+    def run(
+        self,
+        phase: str,
+        label: str | None = None,
+        part: slice = slice(None),
+        known: Digest | None = None,
+    ) -> None:
+        """Run a phase, or `part` of its actions, and charge the time to `label`.
+
+        What is lent must have the digest that psi has now. If that is `known`, it saves a trip.
+        """
         fault_context(phase=label or phase)
         self.timeline.enter(phase)
         if phase == "hamiltonian":
@@ -313,6 +322,9 @@ class LocalState:
         if self.mesh.exchanger.tcp:
             self.replay.result_of(None, self._compare_pieces_once)
             in_pieces = not self.replay.result_of(bool, self._is_busy) and not self.watch
+        if self.program.plan.phases[phase].lent_stops:
+            shards = known.shards if known else self.digest_sums()[:, 0].tolist()
+            self.work.loans.digest = sum(shards) % (1 << 64)
         self.keeper.begin(phase, is_whole=part == slice(None))
         with (
             self.stopwatch.timing(label or phase),
@@ -320,6 +332,7 @@ class LocalState:
             self.watch.watching(phase) if self.watch else nullcontext(),
         ):
             self.executor.run(self.schedule(phase, part, in_pieces), phase)
+        self.work.loans.digest = None
         self.keeper.end(phase)
         if self.work.lam is not None and self.program.placement.phases[phase].displaces_psi:
             self._compute_psi_again(phase)

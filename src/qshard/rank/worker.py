@@ -649,7 +649,7 @@ class Worker:
                 partial(
                     evaluate_gradient,
                     state,
-                    outcome.norm,
+                    self._prepared,
                     params if gradient else None,
                     variance,
                     relax,

@@ -94,6 +94,8 @@ class Loans:
     second_vector: Floats | None = None
     """It holds buffers that would displace psi, while lam is not in use."""
     rounds: dict[int, OpenRound] = field(default_factory=dict)
+    digest: int | None = None
+    """This rank's share of the digest that psi must have when it is lent, if that is known."""
     _buffers: Floats | None = None
 
     def memory(self, doubles: int) -> Floats:

@@ -219,7 +219,8 @@ class PhaseScheduler:
 
 def one_by_one(actions: Iterable[Action]) -> WorkSchedule[Action]:
     """Return the schedule in which each action ends before the next begins."""
-    return schedule([Task(action, Footprint()) for action in actions])
+    tasks = [Task(action, Footprint()) for action in actions]
+    return WorkSchedule(tasks, [[ComputeSlice(at)] for at in range(len(tasks))])
 
 
 def _whole(task: Task[Action]) -> Task[Action]:

@@ -10,7 +10,7 @@ If the buffers displace psi, it is lent from lam, and each piece there gives way
 from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -19,7 +19,7 @@ from qshard.arrays import Floats, Ints
 from qshard.faults import memory_fault_point
 from qshard.kernels.hamiltonian.pieces import ADD, CORNER, GATHER, PUT, TAKE, move_pieces
 from qshard.kernels.state.copying import copy_values
-from qshard.kernels.state.digest import KEY_MULTIPLIER
+from qshard.kernels.state.digest import KEY_MULTIPLIER, digest_grid
 from qshard.kernels.state.projection import project_grid
 from qshard.kernels.state.sums import TICKET_DOUBLES, clear
 from qshard.numerics.bit_tables import deposit_bits, extract_bits
@@ -96,7 +96,7 @@ class _BoundStop:
     def _project(self, work: Workspace, start: int, block: _Block) -> None:
         row_keys, columns = self._matrix(start, block)[1], self._columns[block.column_group]
         starts = start + len(columns) * np.arange(len(row_keys))
-        _project(work, starts, row_keys, columns * KEY_MULTIPLIER, work.projections)
+        _scan(work, project_grid, starts, row_keys, columns * KEY_MULTIPLIER, work.projections)
 
     def _make_matrix(self, start: int, block: _Block) -> tuple[StringMatrix, Ints]:
         rows = self._rows[block.row_group][block.top : block.bottom]
@@ -238,19 +238,24 @@ class LentSweep:
     def _open(self, work: Workspace) -> None:
         """Enter psi's checksum and projection, which each stop's copies will take out again.
 
-        So will a displaced psi, once it has been computed again.
+        So will a displaced psi, once it has been computed again. Any difference from the digest
+        that psi should have is entered too. Nothing takes that out, so a wrong layout is found.
         """
         is_displaced = work.lam is not None and self._loan.displaces_psi
         if is_displaced:
             work.team.run(copy_values, work.psi, work.lam)
         elif work.lam is not None:
             work.team.run(clear, work.lam)
-        work.note_copy(work.psi, len(self._stops) + is_displaced)
-        own = np.zeros_like(work.projections)
+        own, sums = np.zeros_like(work.projections), np.zeros(5, np.int64)
         for _, grid in self._ownership.grids_of(work.rank, self._layout):
             starts, rows, columns = grid.relabelled(self._layout)
-            _project(work, starts, rows * KEY_MULTIPLIER, columns * KEY_MULTIPLIER, own)
+            keys = starts, rows * KEY_MULTIPLIER, columns * KEY_MULTIPLIER
+            _scan(work, digest_grid, *keys, sums)
+            _scan(work, project_grid, *keys, own)
         work.projections -= len(self._stops) * own
+        work.copies += (len(self._stops) + is_displaced) * sums[-1:]
+        if work.loans.digest is not None:
+            work.copies += sums[:1] - np.array([work.loans.digest], np.uint64).view(np.int64)
 
     def _move(
         self, work: Workspace, number: int, vector: Floats, mode: int, bits: tuple[int, ...] = ()
@@ -267,8 +272,7 @@ class LentSweep:
         work.team.run(move_pieces, vector, buffers.reshape(-1), *arguments, threads=threads)
 
 
-def _project(work: Workspace, starts: Ints, rows: Ints, columns: Ints, total: Ints) -> None:
+def _scan(work: Workspace, run: Any, starts: Ints, rows: Ints, columns: Ints, total: Ints) -> None:
+    """Run a kernel that takes the digest's keys on a grid of psi."""
     threads = 1 + len(rows) * len(columns) // (2 * TICKET_DOUBLES)
-    work.team.run(
-        project_grid, work.psi, starts, rows, columns + KEY_MULTIPLIER, total, threads=threads
-    )
+    work.team.run(run, work.psi, starts, rows, columns + KEY_MULTIPLIER, total, threads=threads)
