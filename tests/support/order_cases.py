@@ -99,7 +99,8 @@ def _pauli_sum(real):
 
 def _tapered():
     problem = Problem(*ising(16))
-    assert (plan := make_plan(problem, 16, storage="irrep")).shape.tapering
+    plan = make_plan(problem, 16, storage="irrep")
+    assert plan.shape.tapering
     return stepping(problem, plan)
 
 
