@@ -229,6 +229,6 @@ def test_an_agent_answers_a_check_of_files_that_breaks_off(standing, monkeypatch
     node = agent.Agent(settings)
     node._leader = leader = Mock()
     monkeypatch.setattr(agent, "verify_shards", Mock(side_effect=error))
-    asyncio.run(node._check_or_collect(orders.Check(7, "a", Mock(), (0,), True)))
+    asyncio.run(node._check(orders.Check(7, "a", Mock(), (0,), True)))
     (answer,) = leader.post.call_args.args
     assert (answer.ticket, answer.cause) == (7, cause)

@@ -26,12 +26,15 @@ def require_shard_place(cluster: ClusterFile) -> None:
 
     Only then may files be written there, or be taken for missing.
     """
-    if (store := cluster.store) and cluster.shares_shards:
-        if open_store(store, cluster.timeouts).read_label() != store.identity:
-            advice = "Is the endpoint right?" if store.is_bucket else "Is it mounted?"
-            raise UnavailableError(f"{store.location} is not the cluster's store. {advice}")
-    elif cluster.shard_folder:
-        require_shard_label(Path(cluster.shard_folder))
+    try:
+        if (store := cluster.store) and cluster.shares_shards:
+            if open_store(store, cluster.timeouts).read_label() != store.identity:
+                advice = "Is the endpoint right?" if store.is_bucket else "Is it mounted?"
+                raise UnavailableError(f"{store.location} is not the cluster's store. {advice}")
+        elif cluster.shard_folder:
+            require_shard_label(Path(cluster.shard_folder))
+    except UnavailableError as error:  # Whatever its number, it is no lasting limit of the machine.
+        raise UnavailableError(str(error)) from None
 
 
 def keep_ledgers_room(cluster: ClusterFile) -> None:
