@@ -136,7 +136,8 @@ def exact(  # type: ignore[misc]
         spin_order: Of the qubits. By default it is the warm start's, or the only one in which an
             operator keeps its `electrons`, or interleaved.
         optimize_orbitals: Relax all of a molecule's orbitals for the states, which is CASSCF.
-        weights: Of the states in the energy that those orbitals lower. By default they are equal.
+        weights: Of the states in the energy that those orbitals lower. By default a CAS
+            object's own, or else equal ones.
         tolerance: The residual to reach. By default 1e-10, which makes the energies right to 1e-8.
             A state that lies d lower than one that is found is missed by a chance of tolerance / d.
         vectors: How many the ranks hold. One state needs 2, for Lanczos's method, and in 4 it
@@ -175,8 +176,11 @@ def exact(  # type: ignore[misc]
             loaded = question.system
         relaxing, notes = None, dict[str, str]()
         if bool(earlier and earlier.relaxation) if optimize_orbitals is None else optimize_orbitals:
-            question, relaxing, notes = relaxing_start(question, earlier)
-            loaded = question.system
+            question, relaxing, notes = relaxing_start(question, earlier, shares)
+            loaded, shares = (
+                question.system,
+                shares or checked_weights(relaxing.weights or None, None),
+            )
         elif shares:
             raise InputError("--weights is for --optimize-orbitals")
         if warm_start is not None and not isinstance(warm_start, RunState):

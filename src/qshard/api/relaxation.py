@@ -60,10 +60,24 @@ def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
 
 
 def first_orbitals(
-    question: Question, earlier: Problem | None
+    question: Question, earlier: Problem | None, weights: tuple[float, ...] | None = None
 ) -> tuple[Question, AllOrbitals, dict[str, str]]:
-    """Ask in the orbitals from which a run relaxes. Return those too, and a note of the choice."""
+    """Ask in the orbitals from which a run relaxes. Return those too, and a note of the choice.
+
+    The states' `weights` are None where they can only be equal, and empty for the source's own.
+    """
     molecule, found = question.system, all_orbitals_of(question.system)
+    if found.weights and weights is None:
+        raise FixedOrbitalsError(
+            "solve gives all states the same weight, and the CAS object does not. Make its "
+            "weights equal, or use exact, or FciSolver in PySCF's CASSCF"
+        )
+    if found.weights and not weights and len(found.weights) != question.states:
+        raise InputError(
+            f"the CAS object has weights for {len(found.weights)} states, and not for "
+            f"{question.states}. Give as many --states, or other --weights"
+        )
+    shares = weights or found.weights or (1 / question.states,) * question.states
     assert isinstance(molecule, Molecule)
     group, target, given = molecule.point_group, molecule.target, [*range(len(found.irreps))]
     has_labels = any(found.irreps) or bool(group and any(group.orbitals))
@@ -76,7 +90,7 @@ def first_orbitals(
     if earlier and stored:
         order, rotation = _stored_choice(earlier, stored, found, molecule.orbitals)
     else:
-        order, rotation = stable_order(molecule, found, question.states, _relaxer)
+        order, rotation = stable_order(molecule, found, shares, _relaxer)
     if given == sorted(order) and (order != given or rotation is not None):
         moved, reordered = in_order(molecule, found, order, rotation)
         if wanted_momentum(moved) is None or first_intruder(moved, question.states) is None:

@@ -36,11 +36,13 @@ def checked_weights(weights: Sequence[float] | None, states: int | None) -> tupl
     return tuple((given / math.fsum(given)).tolist())
 
 
-def relaxing_start(question: Question | None, earlier: Problem | None) -> RelaxingStart:
+def relaxing_start(
+    question: Question | None, earlier: Problem | None, weights: tuple[float, ...] = ()
+) -> RelaxingStart:
     """Choose the first orbitals as `solve` does, and refuse a system whose orbitals are fixed."""
     if question is None:
         raise FixedOrbitalsError("an operator has none. Give a molecule or an FCIDUMP")
-    question, found, notes = first_orbitals(question, earlier)
+    question, found, notes = first_orbitals(question, earlier, weights)
     molecule = question.system
     assert isinstance(molecule, Molecule)
     has_momentum = earlier is None and wanted_momentum(molecule) is not None

@@ -26,10 +26,10 @@ _MOST_EXCHANGES = 3
 def stable_order(
     molecule: Molecule,
     found: AllOrbitals,
-    count: int,
+    shares: tuple[float, ...],
     relaxer_of: Callable[[AllOrbitals, int], Relaxer],
 ) -> Rearrangement:
-    """Order all orbitals so that those of `count` states do not relax to a saddle.
+    """Order all orbitals so that those of states with these `shares` do not relax to a saddle.
 
     They stay as they are if they have relaxed already. A minimum of broken symmetry is not sought:
     it has a mirror image, so its dipole and forces would be arbitrary.
@@ -39,6 +39,7 @@ def stable_order(
         return Rearrangement(given)
     if not (irreps := np.array(kept_irreps(found, 1.0))).any():
         return Rearrangement(given)
+    weights = np.trim_zeros(np.array(shares), "b")
     places = np.subtract(given, found.core)
     filled = np.array(
         [(places < 0) | np.isin(places, x) for x in reference_occupation(molecule)], int
@@ -48,24 +49,24 @@ def stable_order(
     with single_threaded_pyscf("optimised orbitals") as pyscf:
         field = _mean_field(pyscf, molecule, found)
         if is_exact_quick(molecule):
-            return Rearrangement(_relaxed_order(pyscf, field, molecule, count, irreps, filled))
+            return Rearrangement(_relaxed_order(pyscf, field, molecule, weights, irreps, filled))
         labelled = found._replace(irreps=tuple(irreps.tolist()))
 
         def relaxer_in(order: list[int]) -> Relaxer:
             return relaxer_of(labelled.permuted(order), molecule.orbitals)
 
-        return natural_order(pyscf, field, molecule, count, irreps, filled, relaxer_in)
+        return natural_order(pyscf, field, molecule, weights, irreps, filled, relaxer_in)
 
 
 def _relaxed_order(
-    pyscf: Any, field: Any, molecule: Molecule, count: int, irreps: Ints, filled: Ints
+    pyscf: Any, field: Any, molecule: Molecule, weights: Floats, irreps: Ints, filled: Ints
 ) -> list[int]:
     """Exchange orbitals for as long as the symmetric CASSCF is at a saddle, and gains by that."""
     best, filling = [*range(len(irreps))], filled.sum(axis=0)
     wanted = None if molecule.target.irrep is None else np.bitwise_xor.reduce(irreps[filling == 1])
 
     def symmetric(order: list[int]) -> Any:
-        cas = _casscf(pyscf, field, molecule, count, irreps[order], wanted)
+        cas = _casscf(pyscf, field, molecule, weights, irreps[order], wanted)
         return cas.set(extrasym=irreps[order], mo_coeff=np.eye(len(order))[:, order])
 
     before, orders = symmetric(best).casci(field.mo_coeff)[0], [best]
@@ -75,7 +76,7 @@ def _relaxed_order(
         if cas.e_tot > before - _LEAST_GAIN:
             break
         before, best = cas.e_tot, order
-        free = _casscf(pyscf, field, molecule, count, irreps, None)
+        free = _casscf(pyscf, field, molecule, weights, irreps, None)
         if _least_curvature(free.set(mo_coeff=cas.mo_coeff, ci=cas.ci)) > -_FLAT:
             break
         orders = [np.take(best, x).tolist() for x in _exchanges(cas, irreps[best], filling)]
@@ -126,12 +127,12 @@ def _mean_field(pyscf: Any, molecule: Molecule, found: AllOrbitals) -> Any:
 
 
 def _casscf(
-    pyscf: Any, field: Any, molecule: Molecule, count: int, irreps: Ints, wanted: int | None
+    pyscf: Any, field: Any, molecule: Molecule, weights: Floats, irreps: Ints, wanted: int | None
 ) -> Any:
-    """Set up the CASSCF of `count` states of the molecule's spin, and of a `wanted` irrep."""
+    """Set up the CASSCF of weighted states of the molecule's spin, and of a `wanted` irrep."""
     cas = pyscf.mcscf.CASSCF(field, molecule.orbitals, sorted(molecule.electrons, reverse=True))
     if wanted is not None:
         cas.fcisolver = pyscf.fci.direct_spin1_symm.FCI(field.mol.copy().set(groupname="D2h"))
         cas.fcisolver.set(orbsym=irreps[cas.ncore :][: cas.ncas], wfnsym=int(wanted))
     cas.fix_spin_(shift=1.0).set(chkfile=None, canonicalization=False, max_cycle_macro=20)
-    return cas.state_average_([1 / count] * count) if count > 1 else cas
+    return cas.state_average_(weights.tolist()) if len(weights) > 1 else cas

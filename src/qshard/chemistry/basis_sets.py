@@ -8,16 +8,19 @@ import math
 import re
 from collections.abc import Mapping
 from contextlib import suppress
+from string import digits
 from typing import Any, TypeAlias
 
 import numpy as np
 
+from qshard.chemistry.geometry import spelled_for_pyscf
 from qshard.errors import InputError
 
 BasisSets: TypeAlias = str | Mapping[str, Any]
 """One of PySCF's names, or for each element a name or shells."""
 
-_ENTRY = re.compile(r"(?:^|[,;\s])\s*([\w-]+)\s*[:=]")
+_ENTRY = re.compile(r"(?:^|[,;\s])\s*(@?[\w-]+(?:\(\w+\))?)\s*[:=]")
+_GHOST_PREFIX = re.compile(r"^(?:ghost[-_:]?|x[-_:])(?=[a-z])")
 _POTENTIAL_OF_FAMILY = {
     r"(ccecp(?:he|reg|28|36)?)(?:aug)?ccpv.z": r"\1",
     r"bfdv.z": "bfd",
@@ -49,13 +52,13 @@ def basis_by_atom(pyscf: Any, basis: BasisSets, symbols: list[str]) -> BasisSets
     entries = {_label(pyscf, str(key)): value for key, value in pairs}
     if len(entries) < len(pairs):
         raise InputError(f"the basis {basis!r} has two entries for one atom")
+    labels = {symbol: _label(pyscf, symbol) for symbol in symbols}
+    for key, _ in pairs:
+        _require_meant(pyscf, str(key), {*labels.values()}, {*entries})
     found = {}
-    for symbol in symbols:
-        label = _label(pyscf, symbol)
-        element = re.sub(r"^(ghost|x)\W|[^a-z]+$", "", label)
-        keys = (
-            key for key in (label, label.rstrip("0123456789"), element, "default") if key in entries
-        )
+    for symbol, label in labels.items():
+        choices = label, label.rstrip(digits), _bare(label), "default"
+        keys = (key for key in choices if key in entries)
         if not (entry := entries.get(next(keys, ""))):
             raise InputError(f"the basis has no entry for {symbol}; add one, or one for 'default'")
         found[symbol] = entry
@@ -63,7 +66,30 @@ def basis_by_atom(pyscf: Any, basis: BasisSets, symbols: list[str]) -> BasisSets
 
 
 def _label(pyscf: Any, symbol: str) -> str:
-    return (_element(pyscf, symbol) if symbol.isdigit() else symbol).lower()
+    """Spell an atom's name in one way, whether it is the geometry's or an entry's."""
+    name = _element(pyscf, symbol) if symbol.isdigit() else spelled_for_pyscf(symbol.strip())
+    return _GHOST_PREFIX.sub("ghost-", name.lower())
+
+
+def _bare(label: str) -> str:
+    return label.removeprefix("ghost-").rstrip(digits)
+
+
+def _require_meant(pyscf: Any, key: str, atoms: set[str], entries: set[str]) -> None:
+    """Refuse an entry that suits no atom, unless it is clearly for one that the geometry lacks."""
+    label = _label(pyscf, key)
+    if label == "default" or label in atoms or label in {each.rstrip(digits) for each in atoms}:
+        return
+    kind = label.rstrip(digits)
+    is_element = _bare(label).capitalize() in pyscf.data.elements.ELEMENTS[1:]
+    may_be_meant = (
+        x for x in atoms if x.rstrip(digits) == kind and (x == kind or x not in entries)
+    )
+    if not is_element or (label != kind and any(may_be_meant)):
+        raise InputError(
+            f"the basis has an entry for {key!r}, which is no element and no atom of the geometry. "
+            "To give one atom its own basis, label it in both, as H1"
+        )
 
 
 def core_potentials(pyscf: Any, basis: BasisSets, symbols: list[str]) -> dict[str, Any]:

@@ -229,9 +229,14 @@ def _atom(entry: str, columns: str) -> Atom:
     return atom
 
 
+def spelled_for_pyscf(symbol: str) -> str:
+    """Write another program's name of a ghost atom as PySCF does."""
+    return _GHOST.sub(r"ghost-\1\2\3", symbol)
+
+
 def _parse_atom(columns: str) -> Atom | None:
     symbol, *rest = columns.split() or [""]
-    symbol = _GHOST.sub(r"ghost-\1\2\3", _FRAGMENT.sub("", symbol))
+    symbol = spelled_for_pyscf(_FRAGMENT.sub("", symbol))
     numbers = [number for column in rest if isinstance(number := _value(column), float)]
     if not _SYMBOL.fullmatch(symbol) or not len(numbers) == len(rest) == 3:
         return None

@@ -6,6 +6,7 @@ journal/orbital-saddles.md.
 """
 
 from collections.abc import Callable
+from functools import partial
 from itertools import product
 from typing import Any, NamedTuple, TypeAlias
 
@@ -43,7 +44,7 @@ def natural_order(
     pyscf: Any,
     field: Any,
     molecule: Molecule,
-    count: int,
+    shares: Floats,
     irreps: Ints,
     filled: Ints,
     relaxer_in: Callable[[list[int]], Relaxer],
@@ -51,7 +52,9 @@ def natural_order(
     """Order all orbitals so that the active ones have the irreps of the most correlated.
 
     `field` has the Hamiltonian over those orbitals, and `filled` is the reference at [spin, p].
+    The energy is that of the lowest states, each with its share.
     """
+    count, mean = len(shares), partial(np.average, axis=0, weights=shares)
     cas = pyscf.mcscf.CASCI(field, molecule.orbitals, molecule.electrons)
     places, active = np.arange(len(irreps)), cas.ncore + np.arange(cas.ncas)
 
@@ -62,7 +65,7 @@ def natural_order(
     if count > 1:  # The higher states need orbitals that hardly correlate the lowest.
         states = states_in(np.eye(len(places)), places)
         own = [_densities(pyscf, each, molecule)[0].diagonal() for each in states]
-        density[active, active] += np.mean(own, axis=0) - own[0]
+        density[active, active] += mean(own) - own[0]
     filling, is_active = filled.sum(axis=0), np.isin(places, active)
     natural, weights = _natural_orbitals(density, irreps, filling, is_active)
 
@@ -74,10 +77,10 @@ def natural_order(
             if len(states := states_in(rotation[np.ix_(back, back)], order)) < count:
                 return np.inf
             ones, twos = zip(*(_densities(pyscf, each, molecule) for each in states), strict=True)
-            rotation, gain = relax(rotation, np.mean(ones, axis=0), np.mean(twos, axis=0))
+            rotation, gain = relax(rotation, mean(ones), mean(twos))
             if gain < _SETTLED:
                 break
-        return float(np.mean([each.estimate for each in states])) - gain
+        return float(mean([each.estimate for each in states])) - gain
 
     order, lowest, path = places, None, [places]
     for _ in range(_MOST_EXCHANGES):

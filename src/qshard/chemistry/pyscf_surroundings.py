@@ -31,7 +31,7 @@ def surroundings_of(
         np.array(core_hamiltonian_of(field)),
         float(field.energy_nuc() + dispersion),
     )
-    adds_terms = has_own_terms(field)
+    adds_terms, weights = has_own_terms(field), _unequal_weights(getattr(cas, "fcisolver", None))
     hides_terms = adds_terms and not has_own_terms(field, step_bohr=0)
 
     def pair_integrals() -> Floats:
@@ -48,9 +48,8 @@ def surroundings_of(
             basis = orbital_basis(field, real[None, :, :0], real[None])
             one_body = real_array(real.T @ core_hamiltonian @ real, "one-electron integrals")
             irreps = _irreps(pyscf, field.mol, real)
-        return AllOrbitals(
-            basis, int(core), irreps, constant, one_body, pair_integrals, adds_terms, hides_terms
-        )
+        terms = constant, one_body, pair_integrals
+        return AllOrbitals(basis, int(core), irreps, *terms, adds_terms, hides_terms, weights)
 
     return Surroundings(find)
 
@@ -82,13 +81,16 @@ def _obstacle(mean_field: Any, cas: Any) -> str | None:
     frozen = np.asarray(getattr(cas, "frozen", None))  # A count, or a list of orbitals.
     if getattr(cas, "extrasym", None) is not None or (frozen.size if frozen.ndim else frozen):
         return "qshard relaxes all of them, so the CAS object must have no `frozen` or `extrasym`"
-    solver = getattr(cas, "fcisolver", None)
-    if np.ptp(getattr(solver, "weights", 1)) > _ROUNDED_WEIGHT:
-        return (
-            "qshard gives all states the same weight, and the CAS object does not. Make its "
-            "weights equal, or use FciSolver in PySCF's CASSCF"
-        )
     return None
+
+
+def _unequal_weights(solver: Any) -> tuple[float, ...]:
+    """Read the weights of a solver's states. Those below a specific `state` have none."""
+    weights = getattr(solver, "weights", None)
+    if weights is None:
+        weights = np.arange(getattr(solver, "nroots", 1)) == getattr(solver, "state", None)
+    weights = np.array(weights, float)
+    return tuple(weights.tolist()) if np.ptp(weights) > _ROUNDED_WEIGHT else ()
 
 
 def _irreps(pyscf: Any, system: Any, orbitals: Floats) -> tuple[int, ...]:

@@ -29,6 +29,8 @@ class AllOrbitals(NamedTuple):
     """Whether the source adds to the bare molecule's one-electron or nuclear energy."""
     has_hidden_terms: bool = False
     """Whether those terms show only if the atoms move."""
+    weights: tuple[float, ...] = ()
+    """Of the states for which a CAS object optimises them, unless those are equal."""
 
     @property
     def pair_numbers(self) -> Ints:
