@@ -24,7 +24,7 @@ def lowest_energy(molecule):
 def foreign(name, molecule, order):
     """Return a circuit and its values, as another library would give them."""
     ansatz = qshard.build_ansatz(name, molecule, order)
-    return ansatz.circuit.with_spin_order(None), ansatz.params
+    return ansatz.circuit.with_spin_order(None), ansatz.params.copy()
 
 
 @pytest.mark.parametrize("order", ORDERS)

@@ -26,16 +26,17 @@ from qshard.api.inputs import (
     OperatorLike,
     ParamsLike,
     load_circuit_for,
-    load_operator,
     load_point,
     load_state,
     read_operator,
 )
+from qshard.api.meaning import meaning_of, orbitals_kind
+from qshard.api.named_states import operator_on
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.questions import Questions
 from qshard.api.run_states import StateSource, state_of
-from qshard.api.sameness import hamiltonian_of, molecular_hamiltonian
+from qshard.api.sameness import hamiltonian_of
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
 from qshard.api.spin_order import DoubtfulOrderError, order_of_states
 from qshard.arrays import Complexes, Floats
@@ -151,21 +152,27 @@ def analyze(
                 raise
             log.warning("warning: the electrons and spin are left out, since %s.", doubt)
             order, has_sector = "interleaved", False
-        notes = replace(notes, spin_order=order, orbitals=notes.orbitals or qubits // 2)
+        meaning = meaning_of(subject)
+        notes = replace(notes, spin_order=order, orbitals=meaning.sites or qubits // 2)
         operator = hamiltonian_of(subject) if run is not None else subject.hamiltonian
-        fermionic = qubits == 2 * notes.orbitals and not notes.spin_sites
+        fermionic = qubits == 2 * notes.orbitals and meaning.kind != "spins"
         if variance and operator is None:
             raise InputError("the variance needs a Hamiltonian")
         if (density_matrices or electrons or kept_orbitals) and not fermionic:
             raise InputError(f"the circuit's {qubits} qubits are not two for each orbital")
-        has_orbitals = fermionic and (electrons or spin_order or ChemistryNotes.order_of(subject))
+        has_orbitals = fermionic and (electrons or spin_order or meaning.kind == "electrons")
         modes, alone = qubit_map(qubits // 2, order).T.tolist(), [[k] for k in range(qubits)]
         kept_qubits = chosen_qubits(kept, alone, "qubits")
         kept_qubits += chosen_qubits(kept_orbitals, modes, "orbitals") if kept_orbitals else []
         of_orbitals = bool(correlations and has_orbitals)
         is_asked = notes.restricted or restricted or of_orbitals or density_matrices
-        is_shared = bool(fermionic and is_asked and shares_orbitals(subject, notes, restricted))
-        notes = replace(notes, restricted=is_shared and bool(notes.restricted or restricted))
+        kind = (
+            orbitals_kind(subject, order, restricted)
+            if fermionic and is_asked
+            else meaning.orbitals
+        )
+        is_shared = fermionic and kind in ("restricted", "shared")
+        notes = replace(notes, restricted=kind == "restricted", spinors=kind == "spinors")
         if of_orbitals and not is_shared:
             raise InputError(
                 "correlations need orbitals that both spins share; use restricted orbitals, or "
@@ -187,7 +194,7 @@ def analyze(
 
             spread, variance = measured_root(connection, options, source).residual ** 2, False
 
-        own = [load_operator(each, order) for each in contents]
+        own = [operator_on(subject, each, order) for each in contents]
         spins = sector_operators(notes) if fermionic and has_sector else []
         basis = (
             hamiltonian.orbital_basis if isinstance(hamiltonian, Molecule) else orbitals_of(subject)
@@ -299,23 +306,6 @@ def _leaves_its_irrep(problem: Problem, options: Options) -> bool:
     sector, flips = Planner(problem, storage="auto").shapes(1)[0].sector, problem.hamiltonian.x
     leaving = np.count_nonzero(labels_of(flips, sector.labels)) if sector else 0
     return bool(leaving > _MOST_LEAVING * len(flips))
-
-
-def shares_orbitals(problem: Problem, notes: ChemistryNotes, stated: bool | None) -> bool:
-    """Whether both spins have the same orbitals. A field may still act differently on them."""
-    if stated not in (None, False, True):
-        raise InputError(f"restricted is True, False or None, not {stated!r:.60}")
-    if notes.spinors and stated:
-        raise InputError("this Hamiltonian mixes the spins, so its spinors are not restricted")
-    if notes.spinors or stated is not None:
-        return bool(stated)
-    if (notes.restricted and notes.electrons) or not (operator := molecular_hamiltonian(problem)):
-        return True
-    from qshard.compiler.repulsion import is_spin_free, is_unrestricted_molecule  # They need Numba.
-
-    if notes.restricted:  # Only by default, since no molecule has said so.
-        return not is_unrestricted_molecule(operator, notes.orbitals, notes.spin_order)
-    return is_spin_free(operator, notes.orbitals, notes.spin_order)
 
 
 def _spinor_matrices(

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from qshard.api.analysis import subject_of
 from qshard.api.connection import Connection, Resources, RunLike, log, started
 from qshard.api.inputs import CircuitLike, OperatorLike, ParamsLike
+from qshard.api.meaning import meaning_of
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource
 from qshard.api.spin_order import order_of_states
@@ -58,8 +59,8 @@ def matrix_of(
     subject = source.problem
     notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
     counts = notes.electrons if electrons is None else electron_counts(electrons)
-    orbitals = notes.orbitals or qubits // 2
-    if counts is None or (qubits % 2 and not notes.orbitals) or notes.spin_sites:
+    orbitals = (meaning := meaning_of(subject)).sites or qubits // 2
+    if counts is None or (qubits % 2 and not meaning.sites) or meaning.kind == "spins":
         raise InputError(
             "a CI matrix needs two qubits for each orbital, and a molecule or electrons="
         )

@@ -20,11 +20,13 @@ from qshard.api.inputs import (
 from qshard.api.losses import (
     LossLike,
     at_one_step,
+    checks_on,
     operator_of,
     started_from,
     with_loss,
     with_origin,
 )
+from qshard.api.meaning import with_meaning_of
 from qshard.api.named_states import StateLike
 from qshard.api.questions import Questions
 from qshard.api.run_states import readout_label
@@ -105,9 +107,9 @@ def evaluate(
         loaded, values = load_point(load_circuit_for(circuit, operator), params)
         require_one_start(start, determinants=determinants)
         start, hamiltonian = at_one_step(connection, options, start, hamiltonian)
-        loaded, source = started_from(connection, options, loaded, start)
+        loaded, source = started_from(connection, options, loaded, start, content, spin_order)
         loaded = start_for(content, determinants, loaded, spin_order)
-        problem = load_problem(loaded, content, spin_order, checks_fit=not source, params=values)
+        problem = load_problem(loaded, content, spin_order, checks=checks_on(source), params=values)
         problem, terms = with_loss(connection, options, problem, hamiltonian, source)
         request = Evaluate(values, flag(gradient, "gradient"), loss=terms)
         result = connection.session(problem, options).request(request)
@@ -155,6 +157,7 @@ def simulate(
             result = connection.session(problem, options).request(request)
         else:
             name, labels = run_name(run), readout_label(loaded)
+            problem = with_meaning_of(problem, source)
             result = connection.client.simulate(name, problem, request, options, announce, labels)
         replies = questions.replies(result.outcome.answers)
         return Simulation(qubits, *replies, **cost_fields(result, began))

@@ -26,6 +26,7 @@ from qshard.api.inputs import (
     load_point,
 )
 from qshard.api.losses import span_of_stored
+from qshard.api.meaning import with_meaning_of
 from qshard.api.named_states import StateLike, check_alike, load_states, problem_on
 from qshard.api.run_states import ResultAtStep, RunState
 from qshard.api.runs import OnStep, detach_from, follow_to_end, temporary_run
@@ -165,9 +166,11 @@ def evolution_problem(
     """Make the problem of an evolution, and its start as the ranks are told of it."""
     (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
     operator = PauliSum.from_terms([]) if hamiltonian is None and step is not None else hamiltonian
-    problem = problem_on(source, operator, observables, spin_order)
+    problem = with_meaning_of(problem_on(source, operator, observables, spin_order), source)
     span = span_of_stored(source) if source.stored else None
     form = EvolutionForm(imaginary, None if step is None else _bound(step, problem), span)
+    if form.step and form.step.spin_order and problem.circuit.meaning.kind != "spins":
+        problem = replace(problem, circuit=problem.circuit.with_spin_order(form.step.spin_order))
     form = replace(form, duration=duration) if duration > SHORT_TIME else form
     problem = replace(problem, evolution=form)
     return problem, TargetState(np.array(source.params), None, source.stored)

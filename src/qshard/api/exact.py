@@ -210,7 +210,7 @@ def exact(  # type: ignore[misc]
                 warm = state_of(connection, options, origin, warm_start.state)
             order = spin_order or order_of_new_search(loaded, electrons, warm)
             choices = electrons, options.storage or "auto", vectors, tolerance
-            wanted = Wanted(count := states or 1, order, *choices)
+            wanted = Wanted(count := states or 1, order, *choices, is_order_stated=bool(spin_order))
             wanted = wanted._replace(orbitals=relaxing, weights=shares or (1 / count,) * count)
             goal = question or loaded, wanted, warm, steps, save_state
             events = start_search(connection, options, ref, *goal, notes=notes)

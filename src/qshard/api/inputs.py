@@ -5,7 +5,7 @@ import re
 from collections.abc import Mapping
 from os import PathLike
 from pathlib import Path
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,6 +25,8 @@ from qshard.chemistry import (
 )
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.foreign import from_fermionic, is_fermionic
+from qshard.chemistry.hamiltonian_parts import repulsion_of
+from qshard.chemistry.mapping import on_more_orbitals
 from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.errors import InputError
 from qshard.formats.params import parameter_values
@@ -32,6 +34,7 @@ from qshard.formats.qasm.cirq_numbers import TwoNumberingsError, has_line_qubits
 from qshard.formats.text import read_bytes
 from qshard.model.builder import CircuitBuilder
 from qshard.model.circuit import Circuit, checked_circuit, in_order_of
+from qshard.model.meaning import Meaning
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.spin_order import agreed_order, in_spin_order, order_of_params
@@ -42,6 +45,8 @@ OperatorLike: TypeAlias = PauliSum | Molecule | SpinLattice | FilePath
 """Or a fermionic operator that `from_fermionic` takes without a spin order."""
 ParamsLike: TypeAlias = ArrayLike | Mapping[str, ArrayLike] | FilePath | None
 """Values in the order of declaration or by name, a file of either, or None for zeros."""
+FitChecks: TypeAlias = Literal["all", "order", "width", "none"]
+"""How a circuit is checked against a molecule. Each includes those after it."""
 
 _PROGRAM_TEXT = re.compile(r"[;\n\]]")
 
@@ -80,9 +85,29 @@ def _is_from_cirq(operator: OperatorLike) -> bool:
     return isinstance(operator, str | PathLike) and has_line_qubits(read_bytes(operator))
 
 
-def load_operator(source: OperatorLike, spin_order: SpinOrder) -> PauliSum:
+def load_operator(source: OperatorLike, spin_order: SpinOrder, sites: int = 0) -> PauliSum:
+    """Load an operator on qubits. A molecule's orbitals are the first of a state's `sites`."""
     content = read_operator(source)
-    return jordan_wigner(content, spin_order) if isinstance(content, Molecule) else content
+    if not isinstance(content, Molecule):
+        return content
+    if spin_order == "blocked" and 0 < sites < content.orbitals:
+        raise InputError(f"the state has {sites} orbitals, but the molecule {content.orbitals}")
+    terms = jordan_wigner(content, spin_order)
+    return on_more_orbitals(terms, spin_order, content.orbitals, sites)
+
+
+def check_width(circuit: Circuit, molecule: Molecule) -> None:
+    """Refuse a molecule that is wider than the circuit, and warn of a narrower one."""
+    sizes = (
+        f"the circuit has {circuit.qubits} qubits, but the molecule's {molecule.orbitals} "
+        f"orbitals need {molecule.qubits}"
+    )
+    if circuit.qubits < molecule.qubits:
+        raise InputError(sizes)
+    if (sites := circuit.meaning.sites) > molecule.orbitals:
+        log.warning("warning: %s. Those are the first of the state's %d orbitals.", sizes, sites)
+    elif circuit.qubits > molecule.qubits:
+        log.warning("warning: %s. Only the first %d are measured.", sizes, molecule.qubits)
 
 
 def read_operator(source: OperatorLike) -> PauliSum | Molecule:
@@ -105,14 +130,17 @@ def load_problem(
     stated_order: SpinOrder | None,
     penalties: Penalties | None = None,
     *,
-    checks_fit: bool = True,
+    checks: FitChecks = "all",
     params: Floats | None = None,
 ) -> Problem:
     """A molecule's electrons and spin order go into the problem's notes."""
     loaded, content = load_circuit(circuit), read_operator(hamiltonian)
     known_order = loaded.spin_order_under(stated_order)
     spin_order = known_order or "interleaved"
-    operator = load_operator(content, spin_order)
+    loaded = loaded.with_meaning(_meaning_under(loaded, content, stated_order))
+    if isinstance(content, Molecule) and checks != "none":
+        check_width(loaded, content)
+    operator = load_operator(content, spin_order, sites := loaded.meaning.sites)
     if not isinstance(content, Molecule):
         if penalties:
             raise InputError("penalties need the electron count, so give an FCIDUMP or a molecule")
@@ -125,17 +153,32 @@ def load_problem(
             operator,
             notes=ChemistryNotes(spin_sites=True, on_sites=True).stored() if is_spins else {},
         )
-    if checks_fit:
+    if checks in ("all", "order"):
         from qshard.compiler.circuit_fit import check_circuit_fits  # It needs Numba.
 
-        check_circuit_fits(loaded, content, stated_order, params)
+        check_circuit_fits(loaded, content, stated_order, params, any_electrons=checks != "all")
     if penalties:
+        if sites > content.orbitals and spin_order == "blocked":
+            raise InputError(f"penalties need a molecule with all the state's {sites} orbitals")
         operator += penalties.operator(content, spin_order)
     sector = content.orbitals, content.electrons, spin_order, content.restricted
     notes = ChemistryNotes(*sector, bool(content.spinors), penalties=penalties or Penalties())
     axial = axial_momentum(content) if notes.penalties.lz else None
     notes = replace(notes, on_sites=content.on_sites, axial=axial)
     return Problem(loaded.with_spin_order(spin_order), operator, notes=notes.stored())
+
+
+def _meaning_under(
+    circuit: Circuit, hamiltonian: PauliSum | Molecule, stated: SpinOrder | None
+) -> Meaning:
+    """Add a stated order. Gates suit any orbitals, so a molecule says which they act on now."""
+    meaning = circuit.meaning
+    if stated:
+        meaning = replace(meaning.in_order(stated), kind="electrons")
+    is_summed = meaning.orbitals in ("restricted", "shared")
+    if isinstance(hamiltonian, Molecule) or (is_summed and len(repulsion_of(hamiltonian).x)):
+        return replace(meaning, orbitals=None, are_orbitals_stated=False)
+    return meaning
 
 
 def load_state(

@@ -13,11 +13,14 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.api.connection import Connection
-from qshard.api.inputs import OperatorLike
+from qshard.api.inputs import FitChecks, OperatorLike
+from qshard.api.meaning import meaning_of
 from qshard.api.named_states import StateLike, acting_on, check_alike, load_states
 from qshard.api.run_states import StateSource
 from qshard.api.sameness import same_orbitals, suits_state
-from qshard.api.spin_order import order_of_state
+from qshard.api.spin_order import order_of_state, order_on_start, proved_order
+from qshard.chemistry import Molecule, SpinOrder
+from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -145,17 +148,41 @@ def with_loss(
 
 
 def started_from(
-    connection: Connection, options: Options, circuit: Circuit, start: StateLike | None
+    connection: Connection,
+    options: Options,
+    circuit: Circuit,
+    start: StateLike | None,
+    hamiltonian: PauliSum | Molecule | None = None,
+    stated: SpinOrder | None = None,
 ) -> tuple[Circuit, StateSource | None]:
-    """Find the state on which a circuit is to act. If gates make that, they go before its own."""
+    """Find the state on which a circuit is to act. If gates make that, they go before its own.
+
+    The circuit takes over its meaning. If the Hamiltonian needs a spin order and none is `stated`,
+    the state may show one.
+    """
     if start is None:
         return circuit, None
     (source,) = read_states(connection, options, start)
-    check_alike(source.problem, Problem(circuit))
+    check_alike(source.problem, Problem(circuit), is_order_settled=bool(stated))
+    known, order = meaning_of(source.problem), circuit.spin_order or order_of_state(source.problem)
+    if isinstance(hamiltonian, Molecule) and not (order or stated):
+        order = order_on_start(source, circuit)
+    elif isinstance(hamiltonian, PauliSum) and not (order or stated):
+        is_molecular = order_of_molecular_terms(hamiltonian, circuit.qubits)
+        order = proved_order(source.problem) if is_molecular else None
+    known = replace(known, kind=circuit.meaning.kind or known.kind, spin_order=order)
+    known = replace(known, sites=known.sites or circuit.meaning.sites)
     if not source.stored:
         first = source.problem.circuit.bind(source.params.tolist()).with_readout(None)
         circuit = first.compose(circuit).with_readout(circuit.readout)
-    return circuit.with_spin_order(circuit.spin_order or order_of_state(source.problem)), source
+    return circuit.with_meaning(known), source
+
+
+def checks_on(start: StateSource | None) -> FitChecks:
+    """Choose how a circuit is checked against a molecule. A start may have other electrons."""
+    if start is None:
+        return "all"
+    return "width" if start.stored or order_of_state(start.problem) else "order"
 
 
 def with_origin(problem: Problem, start: StateSource | None) -> Problem:

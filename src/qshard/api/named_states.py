@@ -11,20 +11,29 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
+    check_width,
     load_operator,
     load_point,
     load_problem,
     read_operator,
 )
+from qshard.api.meaning import meaning_of
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, StateSource, snapshots_of, state_of
 from qshard.api.sameness import hamiltonian_of, inheriting_orbitals, same_orbitals, suits_state
-from qshard.api.spin_order import known_order, molecular_terms, order_of_state, order_of_states
+from qshard.api.spin_order import (
+    known_order,
+    molecular_terms,
+    order_of_state,
+    order_of_states,
+    proved_order,
+)
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
 StateLike: TypeAlias = RunLike | RunState | StateSource | Circuit | tuple[CircuitLike, ParamsLike]
@@ -65,12 +74,16 @@ def problem_on(
     """Load operators that are to act on a state, in its spin order. None is its run's H."""
     if (given := hamiltonian_of(source.problem) if hamiltonian is None else hamiltonian) is None:
         raise InputError("this state has no Hamiltonian of its own, and so needs a Hamiltonian")
-    contents, circuit = [*map(read_operator, (given, *observables))], source.problem.circuit
+    contents, meaning = [*map(read_operator, (given, *observables))], meaning_of(source.problem)
     order = known_order(source.problem, spin_order)
     if Molecule in map(type, contents) or molecular_terms(source.problem, contents):
         order = order_of_states([source], spin_order, operators=contents)
     given = given if isinstance(given, SpinLattice) else contents[0]
-    problem = load_problem(circuit, given, order, checks_fit=False)
+    circuit = source.problem.circuit.with_meaning(meaning)
+    problem = load_problem(circuit, given, order, checks="width")
+    if not spin_order:  # Its `order` may be a guess.
+        guessed = replace(problem.circuit.meaning, kind=meaning.kind)
+        problem = replace(problem, circuit=problem.circuit.with_meaning(guessed))
     problem = acting_on(problem, source.problem)
     notes, electrons = ChemistryNotes.of(problem), ChemistryNotes.of(source.problem).electrons
     if notes.electrons or order:  # The state need not have the molecule's own electrons.
@@ -78,23 +91,45 @@ def problem_on(
             notes, electrons=electrons or notes.electrons, spin_order=order or "interleaved"
         )
         problem = replace(problem, notes=problem.notes | notes.stored())
-    measured = tuple(load_operator(each, order or "interleaved") for each in contents[1:])
+    measured = tuple(operator_on(problem, each, order or "interleaved") for each in contents[1:])
     return replace(problem, observables=measured)
+
+
+def operator_on(problem: Problem, operator: PauliSum | Molecule, order: SpinOrder) -> PauliSum:
+    """Map an observable to the qubits of a problem's state."""
+    meaning = meaning_of(problem)
+    if isinstance(operator, Molecule):
+        check_width(problem.circuit.with_meaning(meaning), operator)
+    return load_operator(operator, order, meaning.sites)
 
 
 def acting_on(problem: Problem, state: Problem) -> Problem:
     """Check a problem against the state that it starts from, and give it that state's orbitals."""
-    check_alike(problem, state, suits_state)
+    own, known = meaning_of(problem).kind, meaning_of(state).kind
+    if own and known and own != known:
+        raise InputError(
+            f"the state is one of {known}, but the Hamiltonian or spin order is for {own}, and a "
+            "lattice of spins has no electrons. To act on the bare qubits, give only Pauli terms"
+        )
+    check_alike(problem, state, suits_state, is_order_settled=True)
     return inheriting_orbitals(problem, state)
 
 
 def check_alike(
-    bra: Problem, ket: Problem, share_orbitals: Callable[[Problem, Problem], bool] = same_orbitals
+    bra: Problem,
+    ket: Problem,
+    share_orbitals: Callable[[Problem, Problem], bool] = same_orbitals,
+    is_order_settled: bool = False,
 ) -> None:
-    """Refuse two states whose qubits are known to mean different things."""
+    """Refuse two states whose qubits are known to mean different things.
+
+    Unless a call `is_order_settled`, one state's terms may also rule out the other's spin order.
+    """
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
     left, right = map(order_of_state, (bra, ket))
+    if bool(left) != bool(right) and not is_order_settled:
+        left, right = left or proved_order(bra), right or proved_order(ket)
     if left and right and left != right:
         raise InputError(
             f"one state has {left} spins and the other {right} ones, so their "

@@ -24,6 +24,7 @@ from qshard.api.losses import (
     Loss,
     LossLike,
     at_one_step,
+    checks_on,
     gain_of,
     operator_of,
     settings_of,
@@ -31,6 +32,7 @@ from qshard.api.losses import (
     states_in,
     with_loss,
 )
+from qshard.api.meaning import with_meaning_of
 from qshard.api.named_states import StateLike
 from qshard.api.named_targets import names_its_states, states_label
 from qshard.api.notes import ChemistryNotes
@@ -129,13 +131,14 @@ def open_run(
         else:
             start, loss = at_one_step(connection, options, start, loss)
             labels |= states_label(connection, question, states, states_in(start, loss))
-            loaded, origin = started_from(connection, options, loaded, start)
+            loaded, origin = started_from(connection, options, loaded, start, content, stated)
             given = operator if isinstance(operator, SpinLattice) else content
-            problem = load_problem(loaded, given, stated, checks_fit=not origin)
+            problem = load_problem(loaded, given, stated, checks=checks_on(origin))
             problem = with_spin_order(problem, entry, stored_order)
             problem, terms = with_loss(connection, options, problem, loss, origin)
             gain, settings = gain_of(loss, problem.hamiltonian), settings_of(terms)
             problem = in_stored_terms(connection, ref, entry, problem, gain)
+            problem = problem if entry else with_meaning_of(problem, origin)
         labels |= order_label(problem)
         with connection.client.proposer(ref, problem, settings, options, labels, announce) as own:
             if replay and own.known_steps:

@@ -12,6 +12,7 @@ from qshard import codec
 from qshard.api.connection import Connection, Resources, run_name, started
 from qshard.api.inputs import OperatorLike
 from qshard.api.losses import span_of_stored
+from qshard.api.meaning import meaning_of, sites_of, with_meaning_of
 from qshard.api.named_states import StateLike, load_states, problem_on
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
@@ -19,7 +20,7 @@ from qshard.api.response_problem import Asked, Requested, ladder_questions, rout
 from qshard.api.response_results import GreensFunction, Spectrum, result_of
 from qshard.api.run_states import StateSource
 from qshard.api.runs import OnStep, detach_from, follow_to_end, temporary_run
-from qshard.api.spin_order import order_label, order_of_state, order_of_states
+from qshard.api.spin_order import order_label, order_of_states
 from qshard.api.stored_terms import in_stored_terms
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinOrder, qubit_map
@@ -112,13 +113,13 @@ def greens_function(
     """
 
     def ask(problem: Problem, source: StateSource) -> Requested:
-        if _has_spin_sites(problem, source):
+        if meaning_of(problem).kind == "spins":
             raise InputError(
                 "a lattice of spins has no electrons. Use structure_factor or spectrum"
             )
         order = _order(problem, source, options)
         chosen = orbitals, columns, spin, flag(diagonal, "diagonal")
-        return ladder_questions(problem.circuit.qubits, order, *chosen)
+        return ladder_questions(_modes(problem, order), order, *chosen)
 
     return cast(GreensFunction, respond(state, [], ask, options))
 
@@ -143,11 +144,9 @@ def structure_factor(
     def ask(problem: Problem, source: StateSource) -> Requested:
         qubits = problem.circuit.qubits
         spins = [[(0.5, f"Z{qubit}")] for qubit in range(qubits)]
-        is_ordered = options.get("spin_order") or any(
-            map(order_of_state, (problem, source.problem))
-        )
-        if is_ordered and not _has_spin_sites(problem, source):
-            pairs = qubit_map(qubits // 2, _order(problem, source, options)).T.tolist()
+        if meaning_of(problem).kind == "electrons":
+            order = _order(problem, source, options)
+            pairs = qubit_map(_modes(problem, order) // 2, order).T.tolist()
             spins = [[(-0.25, f"Z{up}"), (0.25, f"Z{down}")] for up, down in pairs]
         asked = []
         for number, phases in enumerate(_phases(momenta, positions, len(spins))):
@@ -178,7 +177,7 @@ def absorption(state: StateLike, **options: Unpack[SpectrumOptions]) -> Spectrum
         given = options.get("hamiltonian")
         basis = given.orbital_basis if isinstance(given, Molecule) else orbitals_of(source.problem)
         notes = ChemistryNotes.of(problem if isinstance(given, Molecule) else source.problem)
-        if not (dipole := dipole_operators(basis, notes)):
+        if not (dipole := dipole_operators(basis, replace(notes, orbitals=sites_of(problem)))):
             raise InputError(
                 "absorption needs the dipole, which a geometry or a PySCF object has, and an "
                 "FCIDUMP lacks. Give its operators to spectrum"
@@ -189,15 +188,20 @@ def absorption(state: StateLike, **options: Unpack[SpectrumOptions]) -> Spectrum
     return cast(Spectrum, respond(state, [], ask, options))
 
 
-def _has_spin_sites(problem: Problem, source: StateSource) -> bool:
-    return any(ChemistryNotes.of(each).spin_sites for each in (problem, source.problem))
-
-
 def _order(problem: Problem, source: StateSource, options: SpectrumOptions) -> SpinOrder:
-    measured = source._replace(problem=replace(source.problem, hamiltonian=problem.hamiltonian))
-    return ChemistryNotes.order_of(problem) or order_of_states(
-        [measured], options.get("spin_order")
-    )
+    if order := ChemistryNotes.order_of(problem):
+        return order
+    measured = source._replace(problem=with_meaning_of(problem, source))
+    return order_of_states([measured], options.get("spin_order"))
+
+
+def _modes(problem: Problem, order: SpinOrder) -> int:
+    """Count the qubits that are spin orbitals.
+
+    If the state does not say, a narrower Hamiltonian does only where the blocked order needs that.
+    """
+    sites = meaning_of(problem).sites if order == "blocked" else problem.circuit.meaning.sites
+    return 2 * sites or problem.circuit.qubits
 
 
 def _phases(momenta: ArrayLike, positions: ArrayLike | None, sites: int) -> Floats:

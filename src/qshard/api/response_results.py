@@ -79,8 +79,8 @@ class Spectrum(Poles, frozen=True, eq=False):
 
         It is infinite while an operator is `unreached`.
         """
-        squares = sum(each.residual_at(z) ** 2 for each in self.recurrences)
-        squares += np.inf if self.unreached else 0.0
+        missing = np.inf if self.unreached else 0.0
+        squares = missing + sum(each.residual_at(z) ** 2 for each in self.recurrences)
         return np.asarray(squares / _distance(z))
 
 

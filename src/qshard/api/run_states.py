@@ -20,6 +20,7 @@ from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError, QshardError
 from qshard.model.circuit import Circuit
+from qshard.model.meaning import Meaning
 from qshard.model.problem import Problem
 from qshard.model.readout import changes_samples
 from qshard.model.search import basis_state_circuit
@@ -110,20 +111,23 @@ def state_of(
     require_state(run.name, index, problem.search.count)
     stored = stored_vector(connection, run, index, options)
     circuit = basis_state_circuit(problem.circuit.qubits, problem.space.reference)
+    circuit = circuit.with_meaning(problem.circuit.meaning)
     return StateSource(replace(problem, circuit=circuit), np.zeros(0), stored, stored.state.shape)
 
 
 def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> StateSource:
     """Find the circuit and parameters of a run's state, and refuse a run that has none.
 
-    Both carry the run's spin order.
+    Both carry the run's spin order, and the circuit all its meaning.
     """
+    from qshard.api.meaning import whole_meaning  # It imports this module.
+
     problem, params = _undoubted_result(connection, run)
     circuit_of(problem)
-    order = order_of_results(problem)
-    problem = replace(problem, circuit=problem.circuit.with_spin_order(order))
     source = _made_by_circuit(connection, Options(), run, problem, params, index)
-    return source._replace(params=in_spin_order(source.params, order))
+    circuit = source.problem.circuit.with_meaning(whole_meaning(source))
+    params = in_spin_order(source.params, circuit.spin_order)
+    return source._replace(problem=replace(source.problem, circuit=circuit), params=params)
 
 
 def _undoubted_result(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
@@ -135,15 +139,18 @@ def _undoubted_result(connection: Connection, run: RunSnapshot) -> tuple[Problem
 
 
 def result_of_run(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
-    """Read a run's problem and the parameters of its result, and refuse one that has none yet."""
+    """Read a run's result, and refuse one that has none yet. Its circuit carries its meaning."""
     if lacks_a_point(run.entry):
         raise InputError(f"the run {run.name} has evaluated no point yet, and so has no state")
-    return connection.client.result(run)
+    problem, params = connection.client.result(run)
+    meaning = run.entry.spec.meaning or Meaning().in_order(ChemistryNotes.order_of(problem))
+    return replace(problem, circuit=problem.circuit.with_meaning(meaning)), params
 
 
 def order_of_results(problem: Problem) -> SpinOrder | None:
     """Return the spin order that a run has stored, or else the one of its molecule's terms."""
-    if (order := ChemistryNotes.order_of(problem)) or not problem.hamiltonian:
+    order = ChemistryNotes.order_of(problem) or problem.circuit.spin_order
+    if order or not problem.hamiltonian or ChemistryNotes.of(problem).spin_sites:
         return order
     return order_of_molecular_terms(problem.hamiltonian, problem.circuit.qubits)
 

@@ -36,6 +36,7 @@ from qshard.compiler.search_space import (
 )
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+from qshard.model.meaning import Meaning
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.search import EigenSearch, KnownState, basis_state_circuit
@@ -78,6 +79,7 @@ class Wanted(NamedTuple):
     """Those among which a molecule's active orbitals relax, if they do."""
     weights: tuple[float, ...] = ()
     """Of each state in the energy that they lower."""
+    is_order_stated: bool = False
 
 
 def search_problem(
@@ -106,8 +108,12 @@ def search_problem(
     if warm and warm.qubits != span.qubits:
         raise InputError(f"the warm start has {warm.qubits} qubits, and this problem {span.qubits}")
     stand_in = basis_state_circuit(span.qubits, span.reference)
-    problem = load_problem(stand_in, system, order, checks_fit=False)
-    problem = replace(problem, circuit=warm or problem.circuit)
+    problem = load_problem(stand_in, system, order, checks="none")
+    is_stated = isinstance(system, PauliSum) and wanted.is_order_stated
+    meaning = Meaning(
+        "electrons" if is_stated else None, order if is_stated or order == "blocked" else None
+    )
+    problem = replace(problem, circuit=(warm or problem.circuit).with_meaning(meaning))
     if wanted.orbitals:
         assert isinstance(system, Molecule)
         problem = with_relaxation(problem, system, wanted.orbitals)

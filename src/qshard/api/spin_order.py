@@ -2,17 +2,24 @@
 
 from collections.abc import Sequence
 
+import numpy as np
+from msgspec.structs import replace
+
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource, order_of_results
+from qshard.api.sameness import hamiltonian_of
 from qshard.chemistry import Molecule
 from qshard.chemistry.spin_terms import (
     is_spin_model,
     order_of_interaction,
     order_of_molecular_terms,
+    order_of_parities,
     spin_changes,
 )
 from qshard.errors import InputError
+from qshard.model.circuit import Circuit
+from qshard.model.meaning import OrderEvidence
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.spin_order import SpinOrder, agreed_order
@@ -52,7 +59,7 @@ def order_of_states(
     measured = {} if stated else molecular_terms(sources[0].problem, operators)
     if not any(orders):
         terms = next(iter(measured.values()), None)
-        orders = [_shown_order(source, terms, electrons, may_be_spins) for source in sources]
+        orders = [_shown_order(evidence_of(x, terms, electrons), may_be_spins) for x in sources]
     elif not stated:
         orders = [order_of_state(source.problem) for source in sources]
     named = {f"state {k}": order for k, order in enumerate(orders, 1)}
@@ -64,6 +71,25 @@ def order_of_state(problem: Problem) -> SpinOrder | None:
     return known_order(problem) or order_of_results(problem)
 
 
+def proved_order(problem: Problem) -> SpinOrder | None:
+    """Return the order of a state, or else that in which its Hamiltonian's electrons meet."""
+    if order := order_of_state(problem):
+        return order
+    no_gates = Circuit(problem.circuit.qubits).with_meaning(problem.circuit.meaning)
+    evidence = evidence_of(StateSource(replace(problem, circuit=no_gates), np.zeros(0)))
+    return evidence.interaction if evidence else None
+
+
+def order_on_start(start: StateSource, later: Circuit) -> SpinOrder | None:
+    """Return the order that a run's state shows, or else the gates that are to follow it."""
+    from qshard.compiler.circuit_fit import order_of_gates  # It needs Numba.
+
+    evidence = evidence_of(start) if start.shape else None
+    if start.stored and not (evidence or later.qubits % 2):
+        evidence = OrderEvidence(gates=order_of_gates(later, None, heeds_start=False))
+    return _shown_order(evidence, may_be_spins=False)
+
+
 def molecular_terms(
     problem: Problem, operators: Sequence[PauliSum | Molecule]
 ) -> dict[SpinOrder, PauliSum]:
@@ -72,8 +98,8 @@ def molecular_terms(
         order: operator
         for operator in operators
         if isinstance(operator, PauliSum)
-        and (order := order_of_molecular_terms(operator, problem.circuit.qubits))
-        and not ChemistryNotes.of(problem).spin_sites
+        and (order := order_of_parities(operator, problem.circuit.qubits))
+        and not _has_spins(problem)
     }
 
 
@@ -108,37 +134,48 @@ def order_of_search(
     return _announced(order) or stored or "interleaved"
 
 
-def _shown_order(
-    source: StateSource,
-    measured: PauliSum | None,
-    electrons: tuple[int, int] | None,
-    may_be_spins: bool,
-) -> SpinOrder | None:
+def evidence_of(
+    source: StateSource, measured: PauliSum | None = None, electrons: tuple[int, int] | None = None
+) -> OrderEvidence | None:
+    """Collect what a state shows of its order. What its start showed counts before its own."""
     from qshard.compiler.circuit_fit import order_of_gates  # It needs Numba.
 
-    circuit, operator = source.problem.circuit, source.problem.hamiltonian or measured
-    orbitals, is_odd = divmod(circuit.qubits, 2)
-    if is_odd or orbitals < 2 or ChemistryNotes.of(source.problem).spin_sites:
+    circuit, operator = source.problem.circuit, hamiltonian_of(source.problem) or measured
+    (orbitals, is_odd), inherited = divmod(circuit.qubits, 2), circuit.meaning.evidence
+    if is_odd or orbitals < 2 or _has_spins(source.problem):
         return None
-    proved, by_terms, may_be_electrons = None, None, True
+    if inherited and inherited.interaction:
+        return inherited
+    found, may_be_electrons = OrderEvidence(), True
     if operator:
         changes = spin_changes(operator, orbitals)
         proved = order_of_interaction(operator, orbitals, changes)
-        if may_be_spins and not proved and is_spin_model(operator, orbitals, changes):
-            return None
-        by_terms = proved or _only_kept(changes)
-        may_be_electrons = bool(electrons) or not all(changes.values())
-    by_gates = None
+        has_spins = not proved and is_spin_model(operator, orbitals, changes)
+        found = OrderEvidence(proved, _only_kept(changes), is_spin_model=has_spins)
+        may_be_electrons = not proved and (bool(electrons) or not all(changes.values()))
+    if inherited and not found.interaction:
+        return replace(inherited, is_spin_model=inherited.is_spin_model or found.is_spin_model)
     if not source.stored:  # Its circuit is only a stand-in.
-        by_gates = order_of_gates(circuit, electrons, heeds_start=may_be_electrons and not proved)
+        found = replace(found, gates=order_of_gates(circuit, electrons, may_be_electrons))
+    return None if found == OrderEvidence() else found
+
+
+def _shown_order(evidence: OrderEvidence | None, may_be_spins: bool) -> SpinOrder | None:
+    if not evidence or (may_be_spins and evidence.is_spin_model):
+        return None
+    by_terms, by_gates = evidence.interaction or evidence.kept, evidence.gates
     if "blocked" not in (by_terms, by_gates):
         return by_terms or by_gates
-    if by_terms == by_gates or (proved and not by_gates):
+    if by_terms == by_gates or (evidence.interaction and not by_gates):
         return _announced("blocked")
     raise DoubtfulOrderError(
         f"the {'circuit' if by_gates == 'blocked' else 'operator'} seems to be in blocked spin "
         f"order, as Qiskit and ffsim write it, but the default is interleaved. {_STATE_IT}"
     )
+
+
+def _has_spins(problem: Problem) -> bool:
+    return ChemistryNotes.of(problem).spin_sites or problem.circuit.meaning.kind == "spins"
 
 
 def _only_kept(changes: dict[SpinOrder, float]) -> SpinOrder | None:

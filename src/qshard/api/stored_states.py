@@ -69,6 +69,6 @@ def saved_result(
         conserved = (every,)
     no_terms = PauliSum.from_terms([])
     search = EigenSearch(count=1, conserved=conserved, tolerances=(0, 0), unit=1, diagonal=no_terms)
-    circuit = basis_state_circuit(qubits, space.reference)
+    circuit = basis_state_circuit(qubits, space.reference).with_meaning(problem.circuit.meaning)
     problem = Problem(circuit, problem.hamiltonian, notes=problem.notes, space=space, search=search)
     return problem, StoredVector(run.name, run.identity, saved.state)

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from qshard.api.connection import Connection, log
 from qshard.api.exact import ExactStates
@@ -36,6 +36,7 @@ from qshard.errors import QshardError, RefusedError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.model.spin_order import in_spin_order
 from qshard.storage.ledger import checked_name
 
 _POLL_S = 0.02
@@ -69,8 +70,14 @@ class SweepPoint(Struct, frozen=True, eq=False):
     """Of several `states`, or of exact ones, lowest first."""
     nuclear_gradient: Floats | None = None
     """With optimised orbitals."""
+    spin_order: SpinOrder | None = None
+    """That of a trained run with electrons, which `params` carry too."""
 
     _repr_pretty_ = show_briefly
+
+    def __post_init__(self) -> None:
+        if self.params is not None:
+            force_setattr(self, "params", in_spin_order(self.params, self.spin_order))
 
 
 class PointCall(NamedTuple):
@@ -160,7 +167,7 @@ class Sweeping:
 
         @lru_cache(1)
         def problem_of(system: Any, spin_order: SpinOrder, qubits: int) -> Problem:
-            problem = load_problem(Circuit(qubits), system, spin_order, checks_fit=False)
+            problem = load_problem(Circuit(qubits), system, spin_order, checks="none")
             return with_orbitals(problem, getattr(system, "orbital_basis", None))
 
         def holds(name: str, point: int) -> bool:
@@ -223,7 +230,8 @@ def _row_of(point: str, run: str, found: Solution | ExactStates | RunStatus) -> 
     row = SweepPoint(point, run, status.state, status.step, found.converged, status.energy)
     if isinstance(found, ExactStates):
         return replace(row, energies=found.energies, nuclear_gradient=found.nuclear_gradient)
-    row = replace(row, energy=found.energy, params=status.params, stalled=status.stalled)
+    row = replace(row, energy=found.energy, stalled=status.stalled)
+    row = replace(row, params=status.params, spin_order=status.spin_order)
     if isinstance(found, RunStatus):
         return row
     return replace(

@@ -30,12 +30,14 @@ from qshard.api.inputs import (
 from qshard.api.losses import (
     LossLike,
     at_one_step,
+    checks_on,
     gain_of,
     operator_of,
     settings_of,
     started_from,
     with_loss,
 )
+from qshard.api.meaning import with_meaning_of
 from qshard.api.named_states import StateLike
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
@@ -116,7 +118,7 @@ def train(
         if params is not None:
             circuit, params = load_point(circuit, params)
         start, loss = at_one_step(connection, options, start, loss)
-        circuit, origin = started_from(connection, options, circuit, start)
+        circuit, origin = started_from(connection, options, circuit, start, content, stated)
         if warm_start is not None:
             local_path(warm_start)  # The label keeps it as it is written.
         warm, source = None, "" if warm_start is None else os.path.normpath(warm_start)
@@ -134,7 +136,7 @@ def train(
             hamiltonian if isinstance(hamiltonian, SpinLattice) else content,
             stated,
             weights,
-            checks_fit=not origin,
+            checks=checks_on(origin),
         )
         if isinstance(content, Molecule) and not origin:
             show_reference(content)
@@ -168,6 +170,7 @@ def train(
         problem, terms = with_loss(connection, options, problem, loss, origin)
         gain = gain_of(loss, problem.hamiltonian)
         problem = in_stored_terms(connection, ref, entry, problem, gain)
+        problem = problem if entry else with_meaning_of(problem, origin)
         labels |= order_label(problem) | readout
         events = connection.client.train(
             ref,

@@ -8,14 +8,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard import codec
-from qshard.api.analysis import shares_orbitals
 from qshard.api.connection import Resources, started
-from qshard.api.inputs import OperatorLike, load_operator, read_operator
-from qshard.api.named_states import StateLike, check_alike, load_states
+from qshard.api.inputs import OperatorLike, read_operator
+from qshard.api.meaning import meaning_of, orbitals_kind, sites_of
+from qshard.api.named_states import StateLike, check_alike, load_states, operator_on
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.overlap import across_orbitals, paired
 from qshard.api.run_states import finer_shape
+from qshard.api.sameness import hamiltonian_of
 from qshard.api.spin_order import molecular_terms, order_of_states
 from qshard.arrays import Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder
@@ -67,17 +68,17 @@ def transition(
         if is_plain and (across := across_orbitals(connection, options, left, right)):
             return Transition(across[0], np.zeros(0), across[1])
         check_alike(left.problem, right.problem)
-        known = max(
-            right.problem, left.problem, key=lambda x: (bool(orbitals_of(x)), bool(x.notes))
-        )
+        known = max(right.problem, left.problem, key=_knowledge)
         notes, basis, qubits = ChemistryNotes.of(known), orbitals_of(known), known.circuit.qubits
         has_molecule = any(isinstance(each, Molecule) for each in contents)
         if density_matrices or spin_order or has_molecule or molecular_terms(known, contents):
             order = order_of_states([left, right], spin_order, operators=contents)
             notes = replace(notes, spin_order=order)
-        notes = replace(notes, orbitals=notes.orbitals or qubits // 2)
+        notes = replace(notes, orbitals=sites_of(known))
         order, orbitals = notes.spin_order, notes.orbitals
-        if density_matrices and (qubits != 2 * orbitals or notes.spin_sites or notes.spinors):
+        kind = orbitals_kind(known, order, restricted) if density_matrices else None
+        has_spins = meaning_of(known).kind == "spins"
+        if density_matrices and (qubits != 2 * orbitals or has_spins or kind == "spinors"):
             raise InputError(
                 "transition density matrices need a qubit for each spin of each orbital. "
                 "Give the wanted elements as operators"
@@ -99,7 +100,7 @@ def transition(
             session = connection.session(replace(problem, is_transition=True), options, like)
             return session.request(request).outcome.answers[0]
 
-        own = [load_operator(operator, order) for operator in contents]
+        own = [operator_on(known, operator, order) for operator in contents]
         dipole = dipole_operators(basis, notes)
         means = answer(replace(both, observables=(*own, *dipole)), Expectations())
         assert isinstance(means, Values)
@@ -107,7 +108,13 @@ def transition(
         found = Transition(complex(overlap), elements, moment if dipole else None)
         if not density_matrices:
             return found
-        by_spin = not shares_orbitals(known, notes, restricted)
+        by_spin = kind == "separate"
         matrices = answer(replace(both, density_matrices=order), DensityMatrices(by_spin))
         assert isinstance(matrices, Matrices)
         return replace(found, one_rdm=matrices.one, two_rdm=matrices.two, orbital_basis=basis)
+
+
+def _knowledge(problem: Problem) -> tuple[bool, ...]:
+    """Rank a state by how much it tells of its orbitals."""
+    told = ChemistryNotes.of(problem).electrons, problem.circuit.meaning.orbitals
+    return tuple(map(bool, (orbitals_of(problem), *told, hamiltonian_of(problem), problem.notes)))

@@ -47,7 +47,7 @@ class Determinants(Struct, frozen=True):
             )
         start = superposition_gates(np.array(self.states), self.amplitudes, range(circuit.qubits))
         gates = [*start, *without_reference(circuit).gates]
-        return replace(circuit, gates=gates).with_spin_order(circuit.spin_order)
+        return replace(circuit, gates=gates).with_meaning(circuit.meaning)
 
 
 def without_reference(circuit: Circuit) -> Circuit:

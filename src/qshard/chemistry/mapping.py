@@ -22,6 +22,16 @@ LadderTerm: TypeAlias = tuple[complex, Sequence[tuple[int, int]]]
 """A coefficient and its factors, left to right, each (mode, 1 to create or 0 to annihilate)."""
 
 
+def on_more_orbitals(operator: PauliSum, order: SpinOrder, orbitals: int, wider: int) -> PauliSum:
+    """Move an operator on so many `orbitals` to the first ones of a `wider` set."""
+    if order == "interleaved" or wider <= orbitals:
+        return operator
+    up, added = (1 << orbitals) - 1, (1 << wider) - (1 << orbitals)
+    x, z = ((each & up) | (each >> orbitals << wider) for each in (operator.x, operator.z))
+    z |= np.where(np.bitwise_count(x & up) & 1, added, 0)  # The string of a flipped spin.
+    return PauliSum.from_masks(x, z, operator.coefficients, operator.constant)
+
+
 def jordan_wigner(molecule: Molecule, spin_order: SpinOrder = "interleaved") -> PauliSum:
     """The molecule's Hamiltonian, constant included. Nothing is cut."""
     qubit, constant = qubit_map(molecule.orbitals, spin_order), molecule.constant

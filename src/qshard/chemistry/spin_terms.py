@@ -9,6 +9,8 @@ from qshard.model.spin_order import SPIN_ORDERS, SpinOrder
 
 _ROUNDING = 1e-10
 """Of the largest term."""
+_LEAST_MIXING = 1e-8
+"""Of the largest term."""
 _FAR_LESS = 0.25
 """Cut terms change the spins' counts a little, and the wrong order does so by whole integrals."""
 
@@ -36,7 +38,56 @@ def order_of_interaction(
 
 
 def order_of_molecular_terms(operator: PauliSum, qubits: int) -> SpinOrder | None:
-    """Find the order of terms that move two electrons, as a molecule's do and no spin model's."""
+    """Find the order of terms that move two electrons, as a molecule's do and no spin model's.
+
+    Further `qubits` than those of the terms may be ancillas.
+    """
+    for width in dict.fromkeys((min(qubits, operator.qubits + operator.qubits % 2), qubits)):
+        if order := order_of_parities(operator, width):
+            return order if _moves_electrons(operator) else None
+    return None
+
+
+def are_spinor_terms(operator: PauliSum, orbitals: int) -> bool:
+    """Tell whether terms are a molecule's whose repulsion changes the spins in either order."""
+    qubits, pairs = 2 * orbitals, np.triu_indices(2 * orbitals, 1)
+    is_repulsion = (np.bitwise_count(operator.x) > 2) | (_beside_strings(operator) != 0)
+    least = _LEAST_MIXING * abs(operator.coefficients).max(initial=0.0)
+    flips = operator.x[is_repulsion & (abs(operator.coefficients) > least)]
+    ups = ((1 << qubit_map(orbitals, order)[0]).sum() for order in SPIN_ORDERS)
+    return bool(
+        operator.qubits == qubits
+        and all((np.bitwise_count(flips & up) & 1).any() for up in ups)
+        and (pair_energies(operator, qubits)[pairs] > 0).mean() > 1 / 2
+        and _moves_electrons(operator)
+    )
+
+
+def _moves_electrons(operator: PauliSum) -> bool:
+    """Tell whether terms nearly keep the number of ones, and have Jordan-Wigner's strings."""
+    sizes, strings = abs(operator.coefficients[operator.x != 0]), _strings(operator)
+    if strings.any() and not (operator.z & strings).any():
+        return False
+    if (np.bitwise_count(operator.x) & 1).any():
+        return False
+    change = _largest_commutator(operator, np.arange(operator.qubits))
+    return bool(change < sizes.max(initial=0.0))
+
+
+def _strings(operator: PauliSum) -> Ints:
+    """Return for each term the qubits that lie between its flips, in pairs from the lowest."""
+    inside = operator.x.copy()
+    for shift in 1, 2, 4, 8, 16, 32:
+        inside ^= inside << shift
+    return inside & ~operator.x
+
+
+def _beside_strings(operator: PauliSum) -> Ints:
+    return (operator.z & ~operator.x) ^ _strings(operator)
+
+
+def order_of_parities(operator: PauliSum, qubits: int) -> SpinOrder | None:
+    """Find the order that terms with four flips would have, if they were a molecule's."""
     orbitals, is_odd = divmod(qubits, 2)
     if is_odd or not (np.bitwise_count(operator.x) == 4).any():
         return None

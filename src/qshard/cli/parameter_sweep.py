@@ -156,8 +156,8 @@ def _show(rows: list["SweepPoint"], style: str, on_lattice: bool) -> None:
 
 
 def _columns(row: "SweepPoint") -> dict[str, Any]:
-    """Leave out the arrays, and give each higher state's energy a column."""
-    arrays = "params", "energies", "nuclear_gradient"
+    """Leave out the arrays with their order, and give each higher state's energy a column."""
+    arrays = "params", "spin_order", "energies", "nuclear_gradient"
     return {k: v for k, v in asdict(row).items() if k not in arrays} | _higher(row)
 
 

@@ -29,25 +29,24 @@ _FOLLOWED_STATES, _MOST_WORK = 1 << 12, 1 << 22
 
 
 def check_circuit_fits(
-    circuit: Circuit, molecule: Molecule, stated: SpinOrder | None, params: Floats | None = None
+    circuit: Circuit,
+    molecule: Molecule,
+    stated: SpinOrder | None,
+    params: Floats | None = None,
+    *,
+    any_electrons: bool = False,
 ) -> None:
-    """Look at the circuit's width, its first determinant and the counts that it conserves.
+    """Look at the circuit's first determinant and the counts that it conserves.
 
     One that seems to have another order than it carries, or than interleaved, is refused unless an
-    order is `stated`. Ancillas and ions are legitimate, and get a warning. Where the gates show no
-    order, the state at any `params` may.
+    order is `stated`. Ions are legitimate, and get a warning unless it may have `any_electrons`.
+    Where the gates show no order, the state at any `params` may.
     """
     spin_order = stated or circuit.spin_order or "interleaved"
     [other_order] = set(get_args(SpinOrder)) - {spin_order}
     reference, other_reference = (_reference(molecule, x) for x in (spin_order, other_order))
-    if circuit.qubits != molecule.qubits:
-        sizes = (
-            f"the circuit has {circuit.qubits} qubits, but the molecule's {molecule.orbitals} "
-            f"orbitals need {molecule.qubits}"
-        )
-        if circuit.qubits < molecule.qubits:
-            raise InputError(sizes)
-        log.warning("warning: %s. Only the first %d are measured.", sizes, molecule.qubits)
+    if circuit.meaning.sites > molecule.orbitals:
+        return  # It was written for a larger one.
     if molecule.spinors or _first_determinant(circuit) == reference != other_reference:
         return  # The usual case, which needs no compiling.
     lowered = lower(circuit)
@@ -68,7 +67,7 @@ def check_circuit_fits(
         or (is_open and params is not None and _makes_blocked_state(circuit.bind(params), molecule))
     ):
         _doubt_order(circuit, other_order, stated)
-    elif circuit.qubits > molecule.qubits:
+    elif any_electrons or circuit.qubits > molecule.qubits:
         return
     elif sum(molecule.electrons) not in _count_range(counts, (1 << circuit.qubits) - 1) or any(
         count not in possible for count, possible in zip(molecule.electrons, ranges, strict=True)

@@ -102,7 +102,7 @@ class CircuitBuilder:
         circuit = self._circuit
         gates = [*map(copied, circuit.gates)]
         built = Circuit(circuit.qubits, list(circuit.parameters), gates)
-        return self._measured(built).with_spin_order(circuit.spin_order)
+        return self._measured(built).with_meaning(circuit.meaning)
 
     def _measured(self, circuit: Circuit) -> Circuit:
         """Attach what the gates since the last `extend` have left of its measurements."""

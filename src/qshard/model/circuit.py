@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from copy import copy
 from operator import is_
+from typing import Any
 
 import numpy as np
 from msgspec import Struct, field
@@ -14,10 +15,13 @@ from qshard.model.expression import Angle, parameter, substitute
 from qshard.model.gate import Gate as Gate
 from qshard.model.gate_checks import check_gate, check_names, checked_gates
 from qshard.model.gates import GATES, modified, primitives
+from qshard.model.meaning import Meaning
 from qshard.model.numbers import named_or_ordered, real_number, whole_number, whole_numbers
 from qshard.model.pauli import MAX_QUBITS, check_width
 from qshard.model.readout import Readout, checked_readout, moved_readout, readout_after
-from qshard.model.spin_order import SpinOrder, agreed_order, checked_order, order_of_params
+from qshard.model.spin_order import SpinOrder, agreed_order, order_of_params
+
+_UNKNOWN = Meaning()
 
 LineFinder = Callable[[int, Gate], str | None]
 """Names the file and line of the gate at a position, or None if the file has another there."""
@@ -65,13 +69,15 @@ class Circuit(Struct, dict=True):
         touched = (qubit for gate in result.gates[len(first.gates) :] for qubit in gate.qubits)
         later = moved_readout(second.readout, places)
         result = result.with_readout(readout_after(first.readout, first.qubits, touched, later))
-        return result.with_junction(len(first.gates)).with_spin_order(agreed_order(orders))
+        order, whole = agreed_order(orders), first if orders["the first circuit"] else second
+        result = result.with_meaning(whole.meaning) if order else result
+        return result.with_junction(len(first.gates))
 
     def inverse(self) -> "Circuit":
         """The circuit that undoes this one at the same parameters, global phase included."""
         circuit = checked_circuit(self)
         gates = [modified(gate, (), True) for gate in reversed(circuit.gates)]
-        return replace(circuit, gates=gates).with_spin_order(circuit.spin_order)
+        return replace(circuit, gates=gates).with_meaning(circuit.meaning)
 
     def bind(self, values: Mapping[str, float] | Iterable[float]) -> "Circuit":
         """A new circuit with numbers for all parameters in order, or for some by name."""
@@ -96,7 +102,7 @@ class Circuit(Struct, dict=True):
         )
         validate(result)
         result = result.with_readout(circuit.readout)
-        return result.with_junction(circuit.junction).with_spin_order(circuit.spin_order)
+        return result.with_junction(circuit.junction).with_meaning(circuit.meaning)
 
     @property
     def find_line(self) -> LineFinder | None:
@@ -124,19 +130,28 @@ class Circuit(Struct, dict=True):
         return self
 
     @property
+    def meaning(self) -> Meaning:
+        """What its ansatz or run knows of its qubits. It is no field, and in no hash."""
+        meaning: Meaning = vars(self).get("_meaning", _UNKNOWN)
+        return meaning
+
+    def with_meaning(self, meaning: Meaning) -> "Circuit":
+        """Return the same circuit, carrying this meaning. No gate changes."""
+        result = replace(self)
+        vars(result).update(vars(self), _meaning=meaning)
+        return result
+
+    @property
     def spin_order(self) -> SpinOrder | None:
         """The spin order of its qubits, if qshard made it for electrons.
 
         It is no field, and in no hash.
         """
-        order: SpinOrder | None = vars(self).get("_spin_order")
-        return order
+        return self.meaning.spin_order
 
     def with_spin_order(self, order: SpinOrder | None) -> "Circuit":
         """Return the same circuit, carrying this spin order, or none. No gate changes."""
-        result = replace(self)
-        vars(result).update(vars(self), _spin_order=order and checked_order(order))
-        return result
+        return self.with_meaning(self.meaning.in_order(order))
 
     def spin_order_under(self, stated: SpinOrder | None) -> SpinOrder | None:
         """Return the order that it carries or that is stated, and refuse if they differ."""
@@ -158,10 +173,14 @@ class Circuit(Struct, dict=True):
         return result
 
     def __reduce__(self) -> tuple[object, ...]:
-        return Circuit, astuple(self), {"_spin_order": self.spin_order, "_readout": self.readout}
+        return Circuit, astuple(self), {"_meaning": self.meaning, "_readout": self.readout}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Pickles of release 0.5.0 have only a spin order."""
+        vars(self).update({"_meaning": _UNKNOWN.in_order(state.pop("_spin_order", None))} | state)
 
     def __copy__(self) -> "Circuit":
-        return self.with_spin_order(self.spin_order)
+        return self.with_meaning(self.meaning)
 
     _repr_pretty_ = show_briefly
 
@@ -183,7 +202,7 @@ def checked_circuit(circuit: Circuit) -> Circuit:
         if is_immutable:
             vars(circuit)["_checked"] = key, gates, checked
     result.gates.extend(checked)
-    return result.with_spin_order(circuit.spin_order).with_readout(circuit.readout)
+    return result.with_meaning(circuit.meaning).with_readout(circuit.readout)
 
 
 def validate(circuit: Circuit) -> None:

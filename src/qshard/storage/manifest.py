@@ -8,6 +8,7 @@ from msgspec.structs import force_setattr
 
 from qshard import codec
 from qshard.arrays import Floats
+from qshard.model.meaning import Meaning
 from qshard.model.relaxation import RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
@@ -55,6 +56,8 @@ class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     """Whether the problem has an orbital space."""
     first_gradient: Floats | None = field(name="first_gradient", default=None)
     """That at `initial_params`, if it is known to more digits than ranks can measure."""
+    meaning: Meaning | None = field(name="meaning", default=None)
+    """What its circuit carried when it began. No part of its identity. Absent before format 8."""
 
     def __post_init__(self) -> None:
         """Work out the kind of a run of formats 1 to 4, which do not store it."""

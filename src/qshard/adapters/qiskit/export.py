@@ -11,14 +11,17 @@ from qiskit.primitives import BitArray
 
 from qshard.api.analysis import Analysis
 from qshard.api.connection import Cluster, connected
+from qshard.api.meaning import meaning_of
 from qshard.api.named_states import StateLike, load_states
 from qshard.api.spin_order import order_of_states
 from qshard.chemistry import SpinOrder, qubit_map
+from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.formats.qasm.writer import standard_gates
 from qshard.model.circuit import Gate
 from qshard.model.mode_order import with_modes_moved
+from qshard.model.problem import Problem
 from qshard.model.spin_order import checked_order
 from qshard.numerics.bit_tables import extract_bits
 
@@ -38,7 +41,9 @@ def to_qiskit(
         raise InputError("that state is a stored vector, which no circuit makes")
     circuit = source.problem.circuit.bind(source.params)
     if spin_order and (own := order_of_states([source], None)) != checked_order(spin_order):
-        circuit = with_modes_moved(circuit, _places(circuit.qubits, own, spin_order))
+        modes = _modes_of(source.problem)
+        places = [*_places(modes, own, spin_order), *range(modes, circuit.qubits)]
+        circuit = with_modes_moved(circuit, places)
     result, known = QuantumCircuit(circuit.qubits), get_standard_gate_name_mapping()
     for gate in (part for each in _acting(circuit.gates) for part in _for_qiskit(each)):
         angles = cast(tuple[float, ...], gate.angles)
@@ -64,6 +69,16 @@ def to_bit_array(analysis: Analysis) -> BitArray:
     seen = extract_bits(np.array([*analysis.counts]), order).tolist()
     counts = dict(zip(seen, analysis.counts.values(), strict=True))
     return BitArray.from_counts(counts, num_bits=analysis.qubits)
+
+
+def _modes_of(problem: Problem) -> int:
+    """Count the qubits that are spin orbitals. The others are ancillas, and stay in place."""
+    meaning, operator, qubits = meaning_of(problem), problem.hamiltonian, problem.circuit.qubits
+    if meaning.kind == "spins":
+        raise InputError("the qubits of a lattice of spins have no spin order")
+    if not meaning.sites and operator and order_of_molecular_terms(operator, qubits):
+        return operator.qubits
+    return 2 * meaning.sites or qubits
 
 
 def _places(qubits: int, old: SpinOrder, new: SpinOrder) -> list[int]:

@@ -12,6 +12,8 @@ from qshard.displays import show_briefly
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Expression, parameter, substitute
 from qshard.model.gates import GATES, IMAGINARY
+from qshard.model.meaning import Meaning
+from qshard.model.spin_order import in_spin_order
 
 
 class Ansatz(Struct, frozen=True, eq=False):
@@ -21,8 +23,9 @@ class Ansatz(Struct, frozen=True, eq=False):
     params: Floats
 
     def with_spin_order(self, order: SpinOrder) -> "Ansatz":
-        """Return the same ansatz, with a circuit that carries this spin order."""
-        return Ansatz(self.circuit.with_spin_order(order), self.params)
+        """Return the same ansatz, whose circuit and parameters carry this spin order."""
+        meaning = Meaning(sites=self.circuit.qubits // 2).in_order(order)
+        return Ansatz(self.circuit.with_meaning(meaning), in_spin_order(self.params, order))
 
     _repr_pretty_ = show_briefly
 

@@ -111,6 +111,7 @@ def creation_for(
         curvatures=estimate_curvatures(problem) if preconditioned else None,
         identity=identity_of(entry.spec) if entry else calls.new_token(),
         settings=settings,
+        meaning=problem.circuit.meaning,
     )
     if is_new_energy and optimizer and optimizer.name == "adam":
         from qshard.optimizers.first_gradient import first_gradient

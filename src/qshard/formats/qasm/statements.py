@@ -28,7 +28,7 @@ from qshard.formats.qasm.values import (
     Variable,
 )
 from qshard.formats.signatures import OPENQASM, describe_text
-from qshard.formats.spin_order import recorded_order
+from qshard.formats.spin_order import recorded_meaning
 from qshard.formats.text import located, log, read_text
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
@@ -100,7 +100,7 @@ def _parse(text: str, name: str, folder: Path | None) -> Circuit:
             len(unknown),
             unknown[0][:60],
         )
-    circuit = circuit.with_spin_order(recorded_order(text, name))
+    circuit = circuit.with_meaning(recorded_meaning(text, name, circuit.qubits))
     return circuit.with_lines(partial(_line_of, text, name, folder))
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from qshard.formats.qasm.calls import MODIFIERS
 from qshard.formats.qasm.expressions import CONSTANTS, FUNCTION_NAMES
-from qshard.formats.spin_order import order_comment
+from qshard.formats.spin_order import meaning_comments
 from qshard.model.circuit import Circuit, Gate, checked_circuit
 from qshard.model.expression import Angle, Expression
 from qshard.model.gates import GATES, primitives
@@ -29,7 +29,7 @@ def write_qasm(circuit: Circuit) -> str:
     """The same state, global phase included, the same order of parameters, and any spin order."""
     circuit = checked_circuit(circuit)
     names = _identifiers(circuit.parameters)
-    lines = ["OPENQASM 3.0;", 'include "stdgates.inc";', *order_comment("//", circuit.spin_order)]
+    lines = ["OPENQASM 3.0;", 'include "stdgates.inc";', *meaning_comments(circuit.meaning)]
     lines += [f"input float[64] {name};" for name in names]
     lines.append(f"qubit[{circuit.qubits}] q;")
     lines += [_statement(part, names) for gate in circuit.gates for part in standard_gates(gate)]
