@@ -163,6 +163,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [repeating-work.md](repeating-work.md) | Audits, which find a machine with a lasting defect |
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
 | | [evolution.md](evolution.md) | Evolution in time, and circuits that start from a stored state |
+| | [states-that-runs-read.md](states-that-runs-read.md) | Who keeps a state that another run reads, and what a new plan sets aside |
 | | [spectra.md](spectra.md) | Spectra and Green's functions |
 | | [independent-losses-and-spectra.md](independent-losses-and-spectra.md) | Losses, evolution, spectra and CASSCF against reference values and random problems |
 | | [entanglement.md](entanglement.md) | Reduced density matrices |

@@ -40,13 +40,12 @@ def water(noise=0.0, field=0.0, kind="RHF"):
 
 
 @pytest.mark.parametrize("kind", ["RHF", "UHF"])
-def test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not(
-    cluster, tmp_path, caplog, kind
-):
+def test_held_orbitals_go_on_only_if_their_rounding_changes_no_result(cluster, tmp_path, kind):
     same = {"run": tmp_path / "run", "cluster": cluster}
     qshard.solve(water(kind=kind), steps=1, **same)
-    qshard.solve(water(noise=3e-9, kind=kind), steps=2, **same)
-    assert "rounded otherwise" in caplog.text
+    qshard.solve(water(noise=1e-14, kind=kind), steps=2, **same)
+    with pytest.raises(qshard.InputError, match=r"rounded otherwise.*qshard resume"):
+        qshard.solve(water(noise=3e-9, kind=kind), steps=2, **same)
     with pytest.raises(qshard.InputError, match="another Hamiltonian"):
         qshard.solve(water(noise=3e-9, field=2e-8, kind=kind), steps=2, **same)
 
@@ -69,13 +68,14 @@ def test_a_search_goes_on_in_otherwise_rounded_orbitals_only_if_they_are_no_inpu
         qshard.exact(WATER, **same)
 
 
-def test_a_heavy_atoms_relativistic_core_may_round_otherwise(cluster, tmp_path):
+def test_a_rounded_relativistic_core_is_told_from_another_hamiltonian(cluster, tmp_path):
     system = gto.M(atom="Br 0 0 0; H 0 0 1.4", symmetry=True, verbose=0)
     here = qshard.load_molecule(system.RHF().x2c().run(), active_space=(8, 5))
     rounded = replace(here.orbital_basis, mo_coeff=here.orbital_basis.mo_coeff * (1 + 1e-15))
     there = replace(here, constant=here.constant + 3e-10, orbital_basis=rounded)
     qshard.solve(here, run=tmp_path / "run", steps=1, cluster=cluster)
-    assert qshard.solve(there, run=tmp_path / "run", steps=2, cluster=cluster).status.step == 2
+    with pytest.raises(qshard.InputError, match=r"rounded otherwise, by up to 3.0e-10.*resume"):
+        qshard.solve(there, run=tmp_path / "run", steps=2, cluster=cluster)
     shifted = replace(here, constant=there.constant)
     with pytest.raises(qshard.InputError, match="another Hamiltonian"):
         qshard.solve(shifted, run=tmp_path / "run", cluster=cluster)
@@ -288,14 +288,14 @@ def test_a_rounded_geometry_goes_on_relaxing(cluster, tmp_path):
     assert [qshard.solve(molecule, steps=steps, **same).status.step for steps in (1, 2)] == [1, 2]
 
 
-def test_spinors_that_round_otherwise_go_on(cluster, tmp_path, caplog):
+def test_spinors_that_round_otherwise_are_told_from_another_hamiltonian(cluster, tmp_path):
     mean_field = gto.M(atom="H 0 0 0; H 0 0 1; H 0 1.1 0.3", spin=1, verbose=0).GHF().x2c1e().run()
     same = {"run": tmp_path / "run", "steps": 1, "exact": False, "cluster": cluster}
     qshard.solve(mean_field, **same)
     generator = 1e-10 * np.random.default_rng(0).normal(size=(6, 6))
     mean_field.mo_coeff = mean_field.mo_coeff @ expm(generator - generator.T)
-    qshard.solve(rounded := qshard.load_molecule(mean_field), **same)
-    assert "rounded otherwise" in caplog.text
+    with pytest.raises(qshard.InputError, match=r"rounded otherwise.*qshard resume"):
+        qshard.solve(rounded := qshard.load_molecule(mean_field), **same)
     with pytest.raises(qshard.InputError, match="another Hamiltonian"):
         qshard.solve(replace(rounded, constant=rounded.constant + 1e-8), **same)
 
@@ -456,6 +456,18 @@ def test_a_geometry_goes_on_where_hartree_fock_converges_loosely(cluster, tmp_pa
     mocker.patch("qshard.chemistry.molecule_from_geometry", side_effect=machines)
     for steps in 1, 2:
         qshard.solve(WATER, steps=steps, run=tmp_path, cluster=cluster)
+
+
+@pytest.mark.parametrize("command", [qshard.solve])
+@pytest.mark.parametrize("noise", [3e-9, 1e-6])
+def test_a_held_geometry_gets_no_answer_for_other_integrals(
+    noise, command, cluster, tmp_path, mocker
+):
+    machines = water(), water(noise=noise)
+    mocker.patch("qshard.chemistry.molecule_from_geometry", side_effect=machines)
+    command(qshard.load_molecule(WATER), steps=1, run=tmp_path, cluster=cluster)
+    with pytest.raises(qshard.InputError, match="qshard resume"):
+        command(qshard.load_molecule(WATER), steps=2, run=tmp_path, cluster=cluster)
 
 
 def test_a_square_goes_on_where_hartree_fock_ends_in_another_solution(cluster, tmp_path, mocker):

@@ -33,7 +33,7 @@ from qshard.api.relaxation import (
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.same_target import PARITIES, has_target, with_target
-from qshard.api.sameness import in_orbitals_of, relaxation_differences, require_same
+from qshard.api.sameness import in_orbitals_of, is_unseen, relaxation_differences, require_same
 from qshard.api.several_states import (
     aim_above_other_momenta,
     aim_at_several,
@@ -204,7 +204,7 @@ def solve(  # type: ignore[misc]
             earlier, damage = client.problem(ref) if entry else None, None
         except DamagedError as error:
             earlier, damage = None, error
-        loaded = in_orbitals_of(earlier, loaded)
+        loaded, may_round = in_orbitals_of(earlier, loaded), is_unseen(loaded)
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
         relaxes = stored.optimizes_orbitals if optimize_orbitals is None else optimize_orbitals
         defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
@@ -281,7 +281,7 @@ def solve(  # type: ignore[misc]
             if not (is_same and stored.recipe in recipes):
                 others.append("another molecule, state, ansatz or optimizer")
             problem = with_orbitals(replace(problem, notes=notes.stored()), basis)
-            require_same(run, earlier, problem, others)
+            require_same(run, earlier, problem, others, may_round)
             notes = stored.with_remarks(client.surviving_history(ref).events)
             total = steps or (None if entry and entry.activity.total_steps else default_steps)
             events = client.resume(ref, total, save_state, options)

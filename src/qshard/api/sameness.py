@@ -72,10 +72,18 @@ def in_orbitals_of(stored: Problem | None, system: _System) -> _System:
     return cast(_System, found)
 
 
+def is_unseen(system: object) -> bool:
+    """Tell whether qshard has made a molecule's integrals for itself, from a geometry."""
+    return isinstance(system, Molecule) and system.is_unseen
+
+
 def require_same(
-    run: FilePath, stored: Problem, given: Problem, others: Iterable[str], may_round: bool = True
+    run: FilePath, stored: Problem, given: Problem, others: Iterable[str], may_round: bool
 ) -> None:
-    """Refuse a run that differs from the given problem, or in the `others` that a command names."""
+    """Refuse a run that differs from the given problem, or in the `others` that a command names.
+
+    It `may_round` its integrals otherwise only if no caller holds them, as `is_unseen` tells.
+    """
     quoted = shlex.quote(os.fspath(run))
     anew = "choose another --run"
     anew += "" if stored.search else f", which can start from this one with --warm-start {quoted}"

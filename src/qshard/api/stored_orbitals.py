@@ -5,12 +5,11 @@ the run's own orbitals, so that no two solutions need to be matched. See journal
 """
 
 import msgspec
-import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.api.orbitals import ALL_ORBITALS, noted_orbitals, orbitals_of
-from qshard.chemistry import Molecule
+from qshard.chemistry import Molecule, jordan_wigner
 from qshard.chemistry.given_orbitals import in_given_orbitals
 from qshard.chemistry.molecule import Occupation
 from qshard.chemistry.point_groups import PointGroup
@@ -18,7 +17,9 @@ from qshard.model.problem import Problem
 
 _KEY = "geometry_request"
 _LOOSE = 1e-4
-"""What two loosely converged fields may differ by, in their coefficients and integrals."""
+"""What two loosely converged fields may differ by, in their coefficients."""
+_HELD = 1e-10
+"""What the changes to the terms of a molecule that a caller holds may add up to."""
 
 
 class _Answered(Struct, frozen=True):
@@ -54,7 +55,7 @@ def in_stored_orbitals(molecule: Molecule, stored: Problem) -> Molecule | None:
     """Compute a geometry's integrals in a run's orbitals, if that run began with this request.
 
     A caller that holds the molecule may combine its integrals with the run's results, so those
-    must stay nearly as they are. A run without the note must have nearly the molecule's orbitals.
+    must stay as they are. A run without the note must have nearly the molecule's orbitals.
     """
     own, wanted = molecule.orbital_basis, orbitals_of(stored)
     assert molecule.request and own and wanted
@@ -78,7 +79,7 @@ def in_stored_orbitals(molecule: Molecule, stored: Problem) -> Molecule | None:
     every = noted_orbitals(stored, ALL_ORBITALS) if stored.relaxation else None
     irreps = stored.relaxation.irreps if stored.relaxation else ()
     found = in_given_orbitals(labelled, wanted, every, irreps)
-    changes = found.one_body - molecule.one_body, found.two_body - molecule.two_body
-    if not molecule.is_unseen and abs(np.concatenate(changes, None)).max() > _LOOSE:
-        return None
-    return found
+    if molecule.is_unseen:
+        return found
+    change = jordan_wigner(found, "blocked") - jordan_wigner(molecule, "blocked")
+    return found if abs(change.coefficients).sum() + abs(change.constant) <= _HELD else None
