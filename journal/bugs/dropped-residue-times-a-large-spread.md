@@ -51,3 +51,5 @@ To pass 1e-10 there, dozens of errors below 1e-13 must push one way, in a state 
 A loss's weights beyond 100 also multiply what is removed.
 
 **Test.** `tests/api/test_removed_errors.py`
+
+**Since then** [one proven budget](../error-budget.md) has replaced these rules, and ended both unproven cases.

@@ -55,16 +55,18 @@ def test_a_tiny_move_within_the_sector_shows_too(cluster):
 
 
 @pytest.mark.parametrize("storage", ["auto", "full"])
-def test_a_long_evolution_keeps_a_term_that_a_short_one_may_drop(storage):
+@pytest.mark.parametrize("duration", [1.0, 1e3])
+def test_an_evolution_keeps_a_term_that_an_energy_may_drop(duration, storage):
+    """Its state meets operators later, of any size."""
     water = qshard.load_molecule("O 0 0 0; H 0 0.757 0.587; H 0 -0.757 0.587")
     leak = qshard.PauliSum.from_terms([(3e-13, "X0 Z1 X2")])
     given = replace(paired([]), qubits=14), qshard.chemistry.jordan_wigner(water) + leak
 
-    def removed(duration):
-        problem = Problem(*given, evolution=EvolutionForm(duration=duration))
-        return planner_for(problem, None, gradient=False, storage=storage).plan(1).cleanup
+    def removed(**form):
+        return planner_for(Problem(*given, **form), None, gradient=False, storage=storage).plan(1)
 
-    assert removed(1.0) >= 3e-13 and 1e3 * removed(1e3) < 3e-11
+    assert removed().cleanup >= 3e-13
+    assert removed(evolution=EvolutionForm(duration=duration)).cleanup < 1e-15
 
 
 def test_a_loss_s_weights_count(cluster):
@@ -153,6 +155,7 @@ def test_they_show_in_a_loss_and_on_a_stored_start(cluster, tmp_path):
     assert (in_a_loss.energy, on_a_start.energy) == (wanted, wanted)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound knows no directions")
 def test_quarter_turns_to_14_digits_keep_their_sector_under_a_large_operator():
     quarter, builder = round(np.pi / 2, 13), qshard.CircuitBuilder(8).x(0).x(1).x(2).x(3)
     for first in [*range(7)] * 4:

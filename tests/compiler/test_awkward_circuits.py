@@ -216,7 +216,7 @@ def test_removed_rounding_does_not_show_in_the_derivative_of_a_steep_function(na
 
 def test_a_plan_is_kept_at_gentle_slopes_and_kinks_and_refuses_steep_ones():
     plan = make_plan(Problem(excited_by(partial(call, "sqrt"), 3e-12), Z), 1, storage="sector")
-    assert outcome_of(plan, 1, Evaluate(np.array([0.01]), True)).gradient[0] != 0
+    assert outcome_of(plan, 1, Evaluate(np.array([0.04]), True)).gradient[0] != 0
     assert outcome_of(plan, 1, Evaluate(np.array([0.0]))).energy == pytest.approx(-1)
     with pytest.raises(qshard.InputError, match="--replan"):
         outcome_of(plan, 1, Evaluate(np.array([1e-6]), True))

@@ -5,14 +5,14 @@ import pytest
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.planner import make_plan
 from qshard.placement.placement import most_ranks
-from tests.compiler.gates.test_angle_errors import FREE, TINY, turn, with_repeats
+from tests.compiler.gates.test_angle_errors import FREE, RULES, TINY, turn, with_repeats
 from tests.compiler.pinned import PROBLEMS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound adds up their sizes")
 def test_rounding_errors_that_cancel_between_blocks_cost_no_sector():
     unit = [turn("rx", TINY), FREE, turn("rx", -TINY), FREE]
-    assert lower(with_repeats(unit, 2000)).counted_qubits == 2
+    assert lower(with_repeats(unit, 2000), RULES).counted_qubits == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its tiles hold a spin's orbitals")

@@ -94,7 +94,7 @@ def test_blocks_that_qiskit_approximated_get_advice_that_works(seed, scale, capl
     sample = sample_of(seed, level=3, **choices)
     before, text = planned(sample.circuit(), caplog)
     assert 1 / 3 < number(r"about (\S+)\. ", text) / leak_of(sample) < 10
-    assert "transpile at level 0 or 1" in text and "digits" not in text
+    assert "transpile at level 0" in text and "digits" not in text
     after, silence = planned(sample_of(seed, level=1, **choices).circuit(), caplog)
     saved = before.disk_per_save_bytes / after.disk_per_save_bytes
     assert saved / 8 < number(r"at least ([\d.,]+) times", text) < saved + 0.06

@@ -6,8 +6,8 @@ from qshard.api.connection import Connection
 from qshard.api.run_states import StateSource, finer_shape
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import Options
-from qshard.compiler.lowering.angles import USUAL_RULES
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.removal import rules_for
 from qshard.compiler.search_space import space_holding, span_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -31,7 +31,7 @@ def answer_between_stored(
         other.problem.circuit, None, observables, density_matrices, is_transition=True
     )
     span = span_of(stored.problem)
-    lowered = lower(problem.circuit, USUAL_RULES.for_problem(problem))
+    lowered = lower(problem.circuit, rules_for(problem))
     flips = [*span.flips, span.reference ^ lowered.initial]
     if other.stored:
         flips += (second := span_of(other.problem)).flips

@@ -1,4 +1,4 @@
-"""Errors of lowering that grow with angles or their slopes, and so depend on the parameters."""
+"""Errors of a plan that grow with angles, their slopes or a loss's weights."""
 
 import math
 from collections.abc import Sequence
@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import DecodeError, Struct, field
+from msgspec import UNSET, DecodeError, Struct, UnsetType, field
 
 from qshard import codec
 from qshard.arrays import Floats
@@ -28,13 +28,15 @@ class Drift(Struct, frozen=True):
     terms: tuple[DriftTerm, ...] = field(name="terms")
     allowance: float = field(name="allowance")
     curved: tuple[Angle, ...] = field(name="curved", default=())
-    """Angles that are not linear. A derivative multiplies what was removed by their slopes."""
+    """Angles of which some are not linear. A derivative multiplies errors by their slopes."""
     steepest: float = field(name="steepest", default=0.0)
-    """The largest slope that any of them may have."""
+    """The most that the sizes of their slopes by one parameter may add up to."""
+    most_weight: float | UnsetType = field(name="most_weight", default=UNSET)
+    """By how much a loss's weights may exceed those that it was planned for."""
 
 
 class DriftCheck:
-    """Tells at which parameters a plan is as accurate as promised."""
+    """Tells at which parameters and weights a plan is as accurate as promised."""
 
     def __init__(self, drift: Drift, parameter_count: int) -> None:
         from qshard.model.tape import AngleTape  # Reading a plan should not cost Numba's import.
@@ -44,7 +46,9 @@ class DriftCheck:
         self._curved = AngleTape(drift.curved, parameter_count)
         self._drift = drift
 
-    def holds_at(self, points: Sequence[Floats]) -> bool:
+    def holds_at(self, points: Sequence[Floats], weight: float = 1.0) -> bool:
+        if weight > (self._drift.most_weight or math.inf):
+            return False
         return not any(self._is_too_large(each) or self._is_too_steep(each) for each in points)
 
     def _is_too_large(self, params: Floats) -> bool:
@@ -53,7 +57,9 @@ class DriftCheck:
 
     def _is_too_steep(self, params: Floats) -> bool:
         with suppress(InputError):  # No plan has a gradient at a kink, and any has the energy.
-            return bool(np.any(abs(self._curved.derivatives(params)) > self._drift.steepest))
+            slopes = abs(self._curved.derivatives(params))
+            sums = np.bincount(self._curved.parameter_of_entry, slopes)
+            return bool(np.any(sums > self._drift.steepest))
         return False
 
 

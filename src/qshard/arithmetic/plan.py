@@ -143,6 +143,8 @@ class PlannedEvolution(Struct, frozen=True):
     is_imaginary: bool = field(name="is_imaginary")
     step: "Plan | None" = field(name="step")
     """The angles and the phase of a given circuit, whose passes are the phase `STEP`."""
+    is_unbiased: bool = field(name="is_unbiased", default=False)
+    """Whether it takes exact coefficients and phases, and normalises. Format 7's plans do not."""
 
     @property
     def centre(self) -> float:

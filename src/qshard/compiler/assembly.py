@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import (
@@ -19,9 +18,9 @@ from qshard.arithmetic.plan import (
 from qshard.arithmetic.planner_version import PLANNER_VERSION
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.halving import Halving
-from qshard.compiler.lowering.angles import Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.starts.loading import with_normalised_start
 from qshard.compiler.operators.lent_stops import Lender
+from qshard.compiler.removal import Rules, with_drift
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.switching import with_room_for_a_bra
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
@@ -41,7 +40,6 @@ def plan_for(
     lender: Lender | None = None,
 ) -> Plan:
     """Plan all phases of the problem on this shape, with the planner that its storage needs."""
-    allowance = rules.most.total * (2 if problem.bra else 1) - circuit.rounding
     if circuit.start:
         circuit = with_normalised_start(circuit)
     plan = Plan(
@@ -61,24 +59,20 @@ def plan_for(
         relaxation=problem.relaxation or UNSET,
     )
     if shape.tapering:
-        plan = _with_tapered_phases(plan, problem, circuit, gradient)
+        plan = _with_tapered_phases(plan, problem, circuit, gradient, rules)
     elif halving:
         plan = halving.with_phases(plan, circuit, gradient)
     elif shape.sector:
-        plan = with_sector_phases(plan, problem, circuit, gradient)
+        plan = with_sector_phases(plan, problem, circuit, gradient, rules)
     elif hasty:
-        plan = with_largest_tiles(plan, problem, circuit, gradient)
+        plan = with_largest_tiles(plan, problem, circuit, gradient, rules)
     else:
-        plan = with_full_phases(plan, problem, circuit, gradient, lender)
+        plan = with_full_phases(plan, problem, circuit, gradient, rules, lender)
     if problem.reduced:
         plan = _with_local_qubits(plan, problem.reduced)
     if problem.is_transition:
         plan = with_room_for_a_bra(plan)
-    drift, removed = Drift(circuit.drift, allowance), circuit.rounding + plan.cleanup
-    may_show = gradient and removed > 0 and not rules.strict
-    if may_show and (curved := curved_angles(plan.angles)):
-        drift = replace(drift, curved=curved, steepest=steepest_slope(removed))
-    return replace(plan, drift=drift) if drift.terms or drift.curved else plan
+    return with_drift(plan, circuit, rules, gradient, circuits=2 if problem.bra else 1)
 
 
 def with_whole(
@@ -108,9 +102,11 @@ def _with_local_qubits(plan: Plan, masks: Sequence[int]) -> Plan:
 
 
 def _with_tapered_phases(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool, rules: Rules
 ) -> Plan:
-    plan = with_full_phases(plan, with_tapered_operators(problem, plan.shape), circuit, gradient)
+    plan = with_full_phases(
+        plan, with_tapered_operators(problem, plan.shape), circuit, gradient, rules
+    )
     if not (problem.hamiltonian and gradient):
         return plan
     leaving = leaving_terms(problem.hamiltonian, plan.shape)

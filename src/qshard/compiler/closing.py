@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation, Unitary
 from qshard.compiler.gates.footprints import flipped_qubits
-from qshard.compiler.lowering.angles import USUAL_RULES, Rules
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.removal import USUAL_RULES, Rules
 from qshard.compiler.storage import sector_of
 from qshard.compiler.switching import either
 from qshard.model.circuit import Circuit, Gate, as_overlap

@@ -1,6 +1,5 @@
 """Plans an evolution: operators that repeat, in a storage that neither H nor the step can leave."""
 
-import math
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -12,15 +11,15 @@ from qshard.bases.budget import is_within_budget
 from qshard.compiler.any_state import forward_on_any_state, without_signs
 from qshard.compiler.assembly import plan_for
 from qshard.compiler.loss_planner import LossPlanner
-from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.lowering.lower import lower_for_any_state
-from qshard.compiler.operators.excitations import noise_unit
+from qshard.compiler.removal import Rules
 from qshard.compiler.repeating import back_to_rest, with_repeating_operators
 from qshard.compiler.sector.leaving import leak_of
 from qshard.compiler.spectral_bounds import spectral_bounds
 from qshard.model.evolution import SHORT_TIME, EvolutionForm
 from qshard.model.loss import LossForm
 from qshard.model.problem import Problem
+from qshard.numerics.chebyshev import invertible_width
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector, Storage
 
@@ -49,7 +48,7 @@ class EvolutionPlanner(LossPlanner):
             problem, form, layout, gradient=False, storage=storage, strict=strict, rules=rules
         )
         self._real &= evolution.is_imaginary or step is not None
-        repeated = self._rules.magnified(evolution.duration or SHORT_TIME)
+        repeated = self._rules.repeated(evolution.duration or SHORT_TIME)
         self._step = step and lower_for_any_state(step, repeated)
         if self._step:
             self._also_hold([replace(self._step, initial=self._own.initial)])
@@ -64,11 +63,9 @@ class EvolutionPlanner(LossPlanner):
             return True
         if not (self.problem.evolution and len(terms)):
             return False
-        unit = replace(self.problem, evolution=_as_observed(self.problem)).largest_unit
         assert self.problem.hamiltonian is not None
-        return not is_within_budget(
-            leak_of(terms, sector), noise_unit(self.problem.hamiltonian, unit)
-        )
+        unit = self._rules.unit_of(self.problem.hamiltonian, gradient=False)
+        return not is_within_budget(leak_of(terms, sector), unit)
 
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
@@ -77,8 +74,7 @@ class EvolutionPlanner(LossPlanner):
         plan = plan_for(start, self._stored(circuit), shape, layout, False, self._rules)
         observables = {observable_phase(k): each for k, each in enumerate(problem.observables)}
         operators = {"hamiltonian": problem.hamiltonian} | observables
-        form = _as_observed(problem)
-        problem = replace(problem, space=self.space_on(shape), observables=(), evolution=form)
+        problem = replace(problem, space=self.space_on(shape), observables=())
         plan = with_repeating_operators(plan, problem, operators, self._rules)
         phases, step = {"basis": replace(plan.phases["basis"], vectors=1)}, None
         if self._step:
@@ -87,14 +83,8 @@ class EvolutionPlanner(LossPlanner):
             step = replace(plan, angles=any_state.angles, global_phase=any_state.phase, phases={})
             step = replace(step, parameter_count=0, combinations=(), start=None, drift=None)
         assert problem.evolution
-        bounds = spectral_bounds(operators["hamiltonian"], shape)
-        evolution = PlannedEvolution(*bounds, problem.evolution.is_imaginary, step)
+        lowest, highest = spectral_bounds(operators["hamiltonian"], shape)
+        centre, half = (lowest + highest) / 2, invertible_width((highest - lowest) / 2)
+        bounds = centre - half, centre + half
+        evolution = PlannedEvolution(*bounds, problem.evolution.is_imaginary, step, True)
         return replace(plan, phases=plan.phases | phases, evolution=evolution)
-
-
-def _as_observed(problem: Problem) -> EvolutionForm:
-    """Lengthen the evolution by its observables' spread, which multiplies errors as time does."""
-    form = problem.evolution
-    assert form
-    squares = (math.fsum((each.coefficients**2).tolist()) for each in problem.observables)
-    return replace(form, duration=(form.duration or SHORT_TIME) * math.sqrt(max([1.0, *squares])))

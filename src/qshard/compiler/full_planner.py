@@ -27,11 +27,10 @@ from qshard.compiler.gates.stages import (
 )
 from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.lending_choice import USUAL_SPARE_VECTORS, lending_pays
-from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.operators.density import DensityElements
-from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.lent_stops import Lender
 from qshard.compiler.operators.planner import Tour, home_gain, plan_hamiltonian
+from qshard.compiler.removal import Rules
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import union
@@ -52,6 +51,7 @@ _Circuits: TypeAlias = Callable[[tuple[int, ...]], list[FramedCircuit]]
 class _Wishes(NamedTuple):
     """What the plan of the Hamiltonian depends on, beside the state's shape and last layout."""
 
+    rules: Rules
     gradient: bool = False
     is_filled: bool = False
     lender: Lender | None = None
@@ -62,12 +62,13 @@ def with_full_phases(
     problem: Problem,
     circuit: LoweredCircuit,
     gradient: bool,
+    rules: Rules,
     lender: Lender | None = None,
 ) -> Plan:
     """Give the plan its phases. With a `lender`, psi may be lent to H's stops for a gradient."""
     is_plain = gradient and not (problem.adaptation or problem.is_transition or problem.bra)
     circuits = cache(partial(_circuits_by_cost, plan, circuit))
-    usual, wishes = circuits(_ANY_END)[0], _Wishes(gradient, _fills(circuit))
+    usual, wishes = circuits(_ANY_END)[0], _Wishes(rules, gradient, _fills(circuit))
     if not (lender and is_plain):
         return _best_plan(plan, problem, circuits, wishes)
     lender = lender._replace(forward_nanoseconds=_forward_nanoseconds(circuit, usual))
@@ -97,12 +98,12 @@ def _best_plan(plan: Plan, problem: Problem, circuits: _Circuits, wishes: _Wishe
 
 
 def with_largest_tiles(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool, rules: Rules
 ) -> Plan:
     """Plan again with the largest tiles, for one shard that will never be divided."""
     gates = framed(plan_stages(circuit.operations, plan.shape), plan.shape, circuit.initial)
     gates = gates._replace(has_headroom=False)
-    return _with_phases(plan, problem, gates, _Wishes(gradient, _fills(circuit)))
+    return _with_phases(plan, problem, gates, _Wishes(rules, gradient, _fills(circuit)))
 
 
 def _forward_nanoseconds(circuit: LoweredCircuit, gates: FramedCircuit) -> float:
@@ -166,7 +167,7 @@ def _ending_at_a_stop(
     shape, operator, usual = plan.shape, problem.hamiltonian, circuits(_ANY_END)[0]
     if operator is None or not wishes.is_filled:
         return []
-    unit = noise_unit(operator) * operator_share(plan, wishes.gradient)
+    unit = wishes.rules.unit_of(operator, wishes.gradient)
     gain = home_gain(operator, shape, usual.last.global_mask, unit, wishes.lender)
     if not gain.kept_local:
         return []
@@ -187,7 +188,7 @@ def _with_phases(plan: Plan, problem: Problem, gates: FramedCircuit, wishes: _Wi
     shape, cleanup = plan.shape, 0.0
     if problem.hamiltonian is not None:
         step, cleanup = _plan_step(plan, problem, gates, wishes)
-    analysis = _plan_analysis(problem, gates.last.global_mask, plan)
+    analysis = _plan_analysis(problem, gates.last.global_mask, plan, wishes.rules)
     following = [each for phase in (step or analysis).values() for each in phase.passes]
     lowest = following[0].lowest_before if following else ()
     passes = plan_sweep(gates, shape, adjoint=False, lowest=lowest)
@@ -201,15 +202,14 @@ def _plan_operator(
     operator: PauliSum, entry: int, plan: Plan, wishes: _Wishes
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
-    shape, (gradient, is_filled, lender) = plan.shape, wishes
+    shape, (rules, gradient, is_filled, lender) = plan.shape, wishes
     tour: Tour = "closed" if gradient else "open"
-    unit = noise_unit(operator) * operator_share(plan, gradient)
     planned = plan_hamiltonian(
         operator,
         shape,
         entry_global_mask=entry,
         tour=tour,
-        unit=unit,
+        unit=rules.unit_of(operator, gradient),
         is_filled=is_filled,
         lender=lender,
     )
@@ -239,10 +239,10 @@ def _plan_step(
     return phases, cleanup
 
 
-def _plan_analysis(problem: Problem, entry: int, plan: Plan) -> dict[str, Phase]:
+def _plan_analysis(problem: Problem, entry: int, plan: Plan, rules: Rules) -> dict[str, Phase]:
     shape, phases = plan.shape, {}
     for number, observable in enumerate(problem.observables):
-        basis, operator, _ = _plan_operator(observable, entry, plan, _Wishes())
+        basis, operator, _ = _plan_operator(observable, entry, plan, _Wishes(rules))
         phases[f"basis {number}"] = _gates(basis, shape)
         phases[f"observable {number}"] = operator
         phases[f"basis {number} undone"] = _gates(backwards(basis), shape)

@@ -16,13 +16,13 @@ from qshard.arithmetic.planner_version import require_planner
 from qshard.compiler.assembly import plan_for, with_screening, with_whole
 from qshard.compiler.halving import CannotHalveError, Halving
 from qshard.compiler.halving_costs import even_may_pay
-from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.placed_plan import PlacedPlan, best_of
 from qshard.compiler.pool import (
     followed_by,
 )
+from qshard.compiler.removal import Rules, rules_for
 from qshard.compiler.rounding import with_grid
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.errors import InputError
@@ -42,7 +42,7 @@ def grown_plan(
     problem, screening = start.grown(generators, layers), plan.screening
     assert screening
     require_planner(plan.planner_version)
-    rules = Rules(strict=plan.strict).for_problem(start)
+    rules = rules_for(start, plan.strict)
     earlier = max(screening.parameters - len(start.circuit.parameters), 0)
     first = start.grown(generators[:earlier]).circuit
     added = problem.circuit.gates[len(first.gates) :]
@@ -55,7 +55,7 @@ def grown_plan(
     shape, options = replace(plan.shape, is_even=False), []
     if screening.takes_even:
         with suppress(CannotHalveError):
-            options.append(_grown_evenly(plan, problem, circuit, shape))
+            options.append(_grown_evenly(plan, problem, circuit, shape, rules))
     # On one rank even storage saves only in the sweeps, and a short circuit's are too quick.
     if not options or (not shape.global_bits and even_may_pay(shape, 1)):
         whole = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
@@ -65,13 +65,14 @@ def grown_plan(
     return with_grid(longer, problem.hamiltonian) if screening.rounds else longer
 
 
-def _grown_evenly(before: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape) -> Plan:
+def _grown_evenly(
+    before: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape, rules: Rules
+) -> Plan:
     """Plan a round with even storage. Its pool keeps the passes of H psi that it had `before`."""
     assert before.screening
-    rules = Rules(strict=before.strict).for_problem(problem)
     layout = before.start_layout
     full = Shape(shape.qubits, True, 0)
-    halving = Halving(problem, circuit, full, rules.for_angles(circuit.angles).share)
+    halving = Halving(problem, circuit, full, rules, gradient=True)
     _, even = halving.parity, replace(shape, is_even=True)
     plan = plan_for(problem, halving.body, even, layout, True, rules, halving=halving)
     home = next((stored.global_axes for stored in reversed(plan.phases["forward"].passes)), None)

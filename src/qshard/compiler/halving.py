@@ -20,9 +20,10 @@ from qshard.arithmetic.terms import Terms, is_real, terms_of
 from qshard.bases.budget import is_within_budget
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.starts.loading import with_loaded_start
-from qshard.compiler.operators.excitations import find_excitations, noise_unit
+from qshard.compiler.operators.excitations import find_excitations
 from qshard.compiler.operators.integrals import integrals_in, integrals_of
 from qshard.compiler.parities import circuit_parities, flips_of
+from qshard.compiler.removal import Rules, noise_unit
 from qshard.compiler.sector.density import LOCAL_ORBITALS, step_density
 from qshard.compiler.sector.gates import plan_gates, sign_passes
 from qshard.compiler.sector.last_singles import split_last_singles, taken_from, turns_spins_alike
@@ -73,9 +74,9 @@ class Halving:
     """A problem's circuit without its last singles, and the sectors before and after them."""
 
     def __init__(
-        self, problem: Problem, circuit: LoweredCircuit, full: Shape, share: float
+        self, problem: Problem, circuit: LoweredCircuit, full: Shape, rules: Rules, gradient: bool
     ) -> None:
-        """Prove the split. The Hamiltonian may use this `share` of the budget for rounding."""
+        """Prove the split."""
         if problem.hamiltonian is None:
             raise CannotHalveError("there is no Hamiltonian for its last singles to act on")
         if not (circuit.real and is_real(problem.hamiltonian)):
@@ -87,7 +88,7 @@ class Halving:
         if sum(counted.counts[0]) < 2:
             raise CannotHalveError("it has fewer than two electrons")
         self._full, self._operator = full, problem.hamiltonian
-        self._unit = share * noise_unit(problem.hamiltonian)
+        self._unit = rules.unit_of(problem.hamiltonian, gradient)
         self._terms = terms_of(problem.hamiltonian, full)
         self._exchanged = exchanged_modes(self._terms, full)
         self._flips = {flip for operation in circuit.operations for flip in flips_of(operation)}

@@ -10,11 +10,11 @@ from qshard.arithmetic.plan import Plan, PlannedLoss, target_phase
 from qshard.arithmetic.terms import Terms, terms_of
 from qshard.compiler.assembly import plan_for
 from qshard.compiler.gates.footprints import flipped_qubits
-from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.lowering.conservation import conserved_sets, spin_up_masks
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.planner import Planner
+from qshard.compiler.removal import Rules, with_drift
 from qshard.compiler.repeating import back_to_rest, with_repeating_operators
 from qshard.compiler.search_space import in_sector
 from qshard.compiler.sector.leaving import leaving_terms
@@ -30,7 +30,7 @@ from qshard.numerics.gf2 import echelon_form, units
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector, Storage
 
-_STRICT = Rules(strict=True).for_any_weights()
+_STRICT = Rules(strict=True)
 """A target is made only once, so it can do without what holds only at small angles."""
 
 
@@ -64,7 +64,8 @@ class LossPlanner(Planner):
         )
         self._form, self.vectors = form, 2 + form.targets
         self._real &= all(each.real for each in form.spans)
-        self._also_hold([lower(each, _STRICT) for each in form.circuits])
+        for_targets = self._rules._replace(strict=True).for_any_operator()
+        self._also_hold([lower(each, for_targets) for each in form.circuits])
 
     def _also_hold(self, others: list[LoweredCircuit]) -> None:
         """Choose the storage for these circuits' states too."""
@@ -135,7 +136,8 @@ class LossPlanner(Planner):
             phases[target_phase(number)] = back_to_rest(made.phases["forward"])
             others.append(replace(made, phases={}))
         loss = PlannedLoss(tuple(others), self._form.has_variance, self._form.products)
-        return replace(plan, phases=plan.phases | phases, loss=loss)
+        plan = replace(plan, phases=plan.phases | phases, loss=loss)
+        return with_drift(plan, circuit, self._rules, self._gradient)
 
     def _stored(self, circuit: LoweredCircuit) -> LoweredCircuit:
         return replace(circuit, conserved=self._joint.conserved)

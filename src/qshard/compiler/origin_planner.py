@@ -10,6 +10,7 @@ from qshard.arithmetic.plan import Plan
 from qshard.compiler.any_state import adjoint_on_any_state, forward_on_any_state, without_signs
 from qshard.compiler.loss_planner import LossPlanner
 from qshard.compiler.lowering.lower import lower_for_any_state
+from qshard.compiler.removal import rules_for
 from qshard.compiler.repeating import back_to_rest
 from qshard.errors import InputError
 from qshard.model.loss import LossForm, Origin
@@ -35,6 +36,7 @@ class OriginPlanner(LossPlanner):
         *,
         gradient: bool,
         storage: Storage,
+        strict: bool,
     ) -> None:
         if layout is not None:
             raise InputError("a circuit that starts from a stored state takes no --layout")
@@ -45,7 +47,15 @@ class OriginPlanner(LossPlanner):
         operator = problem.hamiltonian or PauliSum.from_terms([])
         own = replace(problem, circuit=stand_in, hamiltonian=operator)
         form = replace(form, spans=(*form.spans, origin.span))
-        super().__init__(own, form, None, gradient=gradient, storage=storage, strict=True)
+        super().__init__(
+            own,
+            form,
+            None,
+            gradient=gradient,
+            storage=storage,
+            strict=strict,
+            rules=rules_for(problem, strict),
+        )
         self._sweep = replace(lower_for_any_state(given, self._rules), initial=self._own.initial)
         self._also_hold([*self._others, self._sweep])
         self._origin, self.vectors = origin, self.vectors if self._is_trained else 1

@@ -19,8 +19,7 @@ from qshard.compiler.assembly import plan_for, with_screening, with_whole
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.halving import CannotHalveError, Halving
 from qshard.compiler.halving_costs import even_may_pay, half_may_pay, half_pays
-from qshard.compiler.lowering.angles import Rules
-from qshard.compiler.lowering.lower import lower_as_written
+from qshard.compiler.lowering.lower import lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.operators.lent_stops import Lender, lender_for
 from qshard.compiler.placed_plan import PlacedPlan, best_of
@@ -30,6 +29,7 @@ from qshard.compiler.pool import (
     with_open_pool,
     with_pool,
 )
+from qshard.compiler.removal import Rules, rules_for
 from qshard.compiler.screening import plan_pool, with_level
 from qshard.compiler.sector.molecular.even_tour import allows_even_tour
 from qshard.compiler.sector.subgroups import padded_size
@@ -58,7 +58,6 @@ _MOST_COMPARED_QUBITS = 28
 _MOST_TINY_WORK = 1 << 22
 """Gates times amplitudes."""
 _TERMS_A_GATE = 8
-"""By which lowering may move a circuit's state."""
 
 
 class Planner:
@@ -91,10 +90,10 @@ class Planner:
         self.storage: Storage = "sector" if storage == "even" else storage
         self._must_be_even = storage == "even" and not problem.is_analysed
         self._hasty = hasty
-        self._rules = rules or Rules(strict=strict).for_problem(problem)
+        self._rules = rules or rules_for(problem, strict)
         if hasty:
             self.problem, self._flipped = problem, 0
-            self.circuit = lower_as_written(problem.circuit, self._rules)
+            self.circuit = lower_whole(problem.circuit, self._rules, searches=False)
         else:
             self.problem, self.circuit, self._flipped = lower_problem(problem, self._rules)
         self._own, self._pool = self.circuit, list[Rotation]()
@@ -140,8 +139,7 @@ class Planner:
         """The circuit as half storage takes it. Raises `CannotHalveError` if there is no way."""
         if self.problem.adaptation:
             raise CannotHalveError("ADAPT-VQE adds gates to it")
-        share = self._rules.for_angles(self._own.angles if self._gradient else ()).share
-        return Halving(self.problem, self._own, self.full_shape(1), share)
+        return Halving(self.problem, self._own, self.full_shape(1), self._rules, self._gradient)
 
     @property
     def may_choose_half(self) -> bool:

@@ -8,9 +8,8 @@ from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.assembly import plan_for
-from qshard.compiler.lowering.angles import Rules
-from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.planner import plan_hamiltonian
+from qshard.compiler.removal import Rules
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.state.layout import Shape
@@ -60,7 +59,7 @@ def _plan_operator(problem: Problem, shape: Shape, rules: Rules) -> tuple[dict[s
         no_gates = LoweredCircuit(qubits, space.reference, (), (), space.real, tuple(range(qubits)))
         step = plan_for(problem, no_gates, shape, None, True, rules)
         return step.phases, step.cleanup
-    unit = noise_unit(operator, problem.largest_unit)
+    unit = rules.unit_of(operator, gradient=True)
     planned = plan_hamiltonian(operator, shape, unit=unit, keeps_basis=True)
     phase = Phase("operator", planned.passes, 2, constant=operator.constant)
     return {"hamiltonian": phase}, planned.cleanup

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.terms import Terms, is_real, terms_of
 from qshard.compiler.evolution_planner import EvolutionPlanner
-from qshard.compiler.lowering.angles import Rules
+from qshard.compiler.removal import Rules, rules_for
 from qshard.compiler.search_space import in_sector
 from qshard.compiler.sector.leaving import leaving_terms, reached_outside
 from qshard.compiler.sector.paulis import can_stay
@@ -54,8 +54,8 @@ class Route(NamedTuple):
 
 def state_rules(problem: Problem) -> Rules:
     """Return the rules for the state's circuit, by which all parts agree on what it conserves."""
-    rules = Rules(strict=True).for_problem(problem)
-    return rules if problem.hamiltonian is None else rules.for_any_weights()
+    rules = rules_for(replace(problem, hamiltonian=None), strict=True)
+    return rules if problem.hamiltonian is None else rules.for_any_operator()
 
 
 class Router:

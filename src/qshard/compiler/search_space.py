@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Rotation
 from qshard.arithmetic.terms import is_real, terms_of
-from qshard.compiler.lowering.angles import USUAL_RULES
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.removal import rules_for
 from qshard.compiler.sector.detection import find_sector
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.subgroups import padded_size
@@ -144,7 +144,7 @@ def vector_count(
 
 def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
     """Choose the storage of one vector that holds both the span and the circuit's state."""
-    circuit = lower(problem.circuit, USUAL_RULES.for_problem(problem))
+    circuit = lower(problem.circuit, rules_for(problem))
     real = circuit.real and all(map(is_real, problem.operators))
     space = Space(real=real, vectors=1, reference=span.reference, flips=span.flips)
     flips, relaxes = measured_flips(problem), bool(problem.relaxation)

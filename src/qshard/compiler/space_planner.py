@@ -11,9 +11,9 @@ from qshard.compiler.assembly import plan_for
 from qshard.compiler.evolution_planner import EvolutionPlanner
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.loss_planner import LossPlanner
-from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.origin_planner import OriginPlanner
 from qshard.compiler.planner import Planner
+from qshard.compiler.removal import Rules
 from qshard.compiler.repeating import with_repeating_operators
 from qshard.compiler.splits import full_splits
 from qshard.compiler.storage import fewest_local_qubits, splits_of
@@ -35,7 +35,9 @@ def planner_for(
 ) -> Planner:
     """Make the planner that suits a problem."""
     if origin := problem.origin:
-        return OriginPlanner(problem, origin, layout, gradient=gradient, storage=storage)
+        return OriginPlanner(
+            problem, origin, layout, gradient=gradient, storage=storage, strict=strict
+        )
     if problem.evolution:
         return EvolutionPlanner(problem, problem.evolution, layout, storage, strict)
     if form := problem.loss:

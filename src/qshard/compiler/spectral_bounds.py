@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.terms import is_real, terms_of
 from qshard.arrays import Floats
-from qshard.compiler.operators.excitations import lowest_members, noise_unit
+from qshard.compiler.operators.excitations import lowest_members
 from qshard.compiler.operators.integrals import integrals_of
+from qshard.compiler.removal import noise_unit
 from qshard.compiler.sector.molecular.turned import by_spin
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape

@@ -101,7 +101,7 @@ def _cause_of_leak(circuit: Circuit, leak: Leak) -> str:
         "Most angles have too few digits: write them with 17 digits."
         if 2 * len(short_constants(circuit)) > len(constants(circuit))
         else "If a transpiler approximated it, give the circuit as it was before, or transpile at "
-        "level 0 or 1."
+        "level 0."
     )
     return f"{cause} The amplitude outside the sector is about {leak.deviation:.0e}. {remedy}"
 

@@ -6,7 +6,7 @@ from qshard.model.circuit import Circuit
 from qshard.model.loss import StoredSpan
 
 SHORT_TIME = 10.0
-"""Up to here, what any plan may remove from H moves the state by at most 3.2e-11."""
+"""A shorter evolution is planned as if it took so long."""
 
 
 class EvolutionForm(Struct, frozen=True, eq=False):

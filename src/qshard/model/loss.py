@@ -4,6 +4,9 @@ from msgspec import Struct, field
 
 from qshard.model.circuit import Circuit
 
+PLANNED_FIDELITIES = 100.0
+"""The sum of their weights that a loss is first planned for. Its other weights are taken as 1."""
+
 
 class StoredSpan(Struct, frozen=True):
     """The basis states in which a stored vector can have amplitudes."""

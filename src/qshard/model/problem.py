@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from qshard.errors import InputError
 from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
-from qshard.model.evolution import SHORT_TIME, EvolutionForm
+from qshard.model.evolution import EvolutionForm
 from qshard.model.loss import LossForm, Origin
 from qshard.model.pauli import PauliSum
 from qshard.model.relaxation import OrbitalSpace, Relaxation, RelaxedOrbitals
@@ -81,12 +81,6 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     def repeats_operators(self) -> bool:
         """Whether they meet other vectors than the circuit's state, and add to what lam holds."""
         return bool(self.search or self.loss or self.evolution or self.response)
-
-    @property
-    def largest_unit(self) -> float:
-        """For what is removed from H, which an evolution's time multiplies."""
-        form = self.evolution
-        return SHORT_TIME / form.duration if form and form.duration and not form.step else 1.0
 
     @property
     def operators(self) -> list[PauliSum]:

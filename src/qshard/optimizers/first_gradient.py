@@ -13,6 +13,7 @@ import numpy as np
 from qshard.arithmetic.operations import Rotation
 from qshard.arrays import Floats
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.removal import rules_for
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.model.tape import AngleTape
@@ -29,7 +30,7 @@ def first_gradient(problem: Problem, params: Floats) -> Floats | None:
     """
     if (hamiltonian := problem.hamiltonian) is None or problem.starts or params.any():
         return None
-    circuit = lower(problem.circuit)
+    circuit = lower(problem.circuit, rules_for(problem))
     rotations = [each for each in circuit.operations if isinstance(each, Rotation)]
     tape, start = AngleTape(circuit.angles, len(params)), circuit.initial
     try:

@@ -4,15 +4,16 @@ The recurrence runs in psi and lam. A third vector keeps the start, and a fourth
 """
 
 import math
+from fractions import Fraction
 
 import numpy as np
 from msgspec.structs import replace
 
 from qshard import codec
-from qshard.arithmetic.plan import STEP, observable_phase
+from qshard.arithmetic.plan import STEP, PlannedEvolution, observable_phase
 from qshard.kernels.state.sums import clear
 from qshard.numerics import softmath
-from qshard.numerics.chebyshev import exponential_coefficients
+from qshard.numerics.chebyshev import exact_coefficients, exponential_coefficients
 from qshard.rank.algebra.grids import rest, restore_row_order
 from qshard.rank.algebra.operators import Operators
 from qshard.rank.algebra.states import begin_checksum, make_noise, make_target, trip_after_gates
@@ -29,6 +30,7 @@ _LONGEST_REACH = 500.0
 """Half the spectrum's width times a segment's time. The state's length is checked after each."""
 _MOST_DECAY = 3.0
 """In imaginary time a segment's sum shrinks by at most exp of this, so that few digits cancel."""
+_TURN = Fraction("6.283185307179586476925286766559005768394338798750")
 
 
 def travel(state: LocalState, leg: Leg) -> Outcome:
@@ -50,9 +52,8 @@ def travel(state: LocalState, leg: Leg) -> Outcome:
     elif evolution.is_imaginary:
         log_norm = state.keep(_WHAT, log_norm + _cool(operators, leg.until - origin.time))
     else:
-        phase = -leg.until * (operators.constant + evolution.centre)
-        state.keep(_WHAT, phase)
-        _turn(operators, leg.until - origin.time)
+        phase = state.keep(_WHAT, _phase_at(leg.until, operators))
+        _turn(operators, Fraction(leg.until) - Fraction(origin.time))
     reached = replace(origin, time=leg.until, digest=digests[PSI], log_norm=log_norm)
     state.keep(_WHAT, reached)
     if evolution.is_imaginary and leg.until > origin.time:
@@ -84,14 +85,25 @@ def _prove(state: LocalState) -> Outcome:
     return Outcome()
 
 
-def _turn(operators: Operators, time: float) -> None:
+def _phase_at(time: float, operators: Operators) -> float:
+    """Return the phase of the spectrum's centre, which `_turn` leaves out."""
+    evolution = _evolution(operators)
+    if not evolution.is_unbiased:
+        return -time * (operators.constant + evolution.centre)
+    phase = -Fraction(time) * (Fraction(operators.constant) + Fraction(evolution.centre))
+    return float(phase - round(phase / _TURN) * _TURN)
+
+
+def _turn(operators: Operators, time: Fraction) -> None:
     """Multiply psi by exp(-i time H), but for the phase of the spectrum's centre."""
-    reach = time * _half_width(operators)
-    segments = math.ceil(abs(reach) / _LONGEST_REACH)
+    evolution = _evolution(operators)
+    rounded = float(time) * evolution.half_width
+    segments = math.ceil(abs(rounded) / _LONGEST_REACH)
+    reach = time * Fraction(evolution.half_width) if evolution.is_unbiased else Fraction(rounded)
     for _ in range(segments):
         square = _add_series(operators, reach / segments)
         expect(operators.state.program.plan, "its norm after the evolution", square, 1.0)
-        _take_state(operators, 1.0)
+        _take_state(operators, 1 / math.sqrt(square) if evolution.is_unbiased else 1.0)
 
 
 def _cool(operators: Operators, time: float) -> float:
@@ -103,10 +115,11 @@ def _cool(operators: Operators, time: float) -> float:
         _keep_state(operators)
         excess = _mean(operators, "hamiltonian") - lowest
         _take_state(operators, 1.0)
-        part = min(time, _LONGEST_REACH / _half_width(operators))
+        part = min(time, _LONGEST_REACH / evolution.half_width)
         part = min(part, _MOST_DECAY / excess) if excess > 0 else part
         state.keep(_WHAT, (time, excess, part))
-        length = state.keep(_WHAT, math.sqrt(_add_series(operators, part * _half_width(operators))))
+        reach = Fraction(part) * Fraction(evolution.half_width)
+        length = state.keep(_WHAT, math.sqrt(_add_series(operators, reach)))
         time, log_norm = time - part, log_norm + (softmath.log(length) - part * lowest)
         state.keep(_WHAT, (time, log_norm))
         trip = operators.trip()  # Rounding would also grow in states that H cannot reach.
@@ -115,23 +128,23 @@ def _cool(operators: Operators, time: float) -> float:
     return log_norm
 
 
-def _half_width(operators: Operators) -> float:
+def _evolution(operators: Operators) -> PlannedEvolution:
     evolution = operators.state.program.plan.evolution
     assert evolution
-    return evolution.half_width
+    return evolution
 
 
-def _add_series(operators: Operators, reach: float) -> float:
+def _add_series(operators: Operators, reach: Fraction) -> float:
     """Make the fourth vector the exponential's series on psi, and return its squared length.
 
     With x = (H - centre) / half, T[k + 1] = 2 x T[k] - T[k - 1]. So H adds to a lam that has all
     the rest, and the trip that checks the result also prepares the next application.
     """
-    state, evolution = operators.state, operators.state.program.plan.evolution
-    assert evolution
+    state, evolution = operators.state, _evolution(operators)
     half, centre = evolution.half_width, evolution.centre
-    first, *others = exponential_coefficients(reach, evolution.is_imaginary)
-    state.keep(_WHAT, (reach, half, centre, first, others))
+    series = exact_coefficients if evolution.is_unbiased else exponential_coefficients
+    first, *others = series(reach, evolution.is_imaginary)
+    state.keep(_WHAT, (float(reach), half, centre, first, others))
     trip = operators.trip()
     newer, older = trip.read(PSI), trip.constant(0.0)
     trip.write(_STATE, trip.combine([(first, newer)]))

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec import Struct, field
 
 from qshard.arrays import Floats
+from qshard.model.loss import PLANNED_FIDELITIES
 from qshard.storage.state import StoredState
 
 
@@ -51,6 +52,12 @@ class LossTerms(Struct, frozen=True):
     variance: float = field(name="variance", default=0.0)
     fidelities: tuple[float, ...] = field(name="fidelities", default=())
     targets: tuple[TargetState, ...] = field(name="targets", default=())
+
+    @property
+    def overweight(self) -> float:
+        """The largest ratio of its weights to those that a loss is first planned for."""
+        fidelities = sum(map(abs, self.fidelities)) / PLANNED_FIDELITIES
+        return max(abs(self.energy), abs(self.variance), fidelities)
 
     @property
     def origin(self) -> StoredVector | None:

@@ -8,11 +8,11 @@ from qiskit import QuantumCircuit, transpile
 from scipy.linalg import expm
 
 from qshard.adapters.qiskit import to_circuit
-from qshard.compiler.lowering.angles import MOST_ROUNDING
 from qshard.compiler.lowering.blocks.basis_errors import BasisErrors, Rewriting
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.quaternions import UNITS
 from qshard.compiler.lowering.split_circuit import primitive_gates
+from qshard.compiler.removal import MOST_ROUNDING, Rules
 from qshard.model import reference
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
@@ -20,8 +20,7 @@ from tests.support.lowered import run_lowered
 
 SHARE = 0.02
 """With this share of the budget, 2,000 errors weigh as much as 100,000."""
-STEEP = 4 / SHARE * parameter(0)
-"""An angle that leaves its circuit that share."""
+RULES = Rules(most=SHARE * MOST_ROUNDING)
 TINY, X = 9e-16, np.array([[0, 1], [1, 0]])
 CZ, CX, H = Gate("cz", (0, 1)), Gate("cx", (1, 0)), Gate("h", (0,))
 
@@ -61,20 +60,22 @@ NEARLY_CONSERVING = {
 
 
 def with_repeats(unit, count):
-    return Circuit(2, ["a"], [Gate("x", (1,)), Gate("givens", (0, 1), (STEEP,)), *unit * count])
+    return Circuit(
+        2, ["a"], [Gate("x", (1,)), Gate("givens", (0, 1), (parameter(0),)), *unit * count]
+    )
 
 
 @pytest.mark.parametrize("name", NEARLY_CONSERVING)
 def test_many_tiny_errors_stay_within_the_budget(name):
     circuit = with_repeats(NEARLY_CONSERVING[name], 2000)
-    states = run_lowered(lower(circuit), [0.0]), reference.state(circuit, [0.0])
+    states = run_lowered(lower(circuit, RULES), [0.0]), reference.state(circuit, [0.0])
     found, expected = (state / np.linalg.norm(state) for state in states)  # Each H lengthens it.
     assert np.linalg.norm(found - expected) <= SHARE * MOST_ROUNDING
 
 
 @pytest.mark.parametrize("name", NEARLY_CONSERVING)
 def test_a_few_tiny_errors_cost_no_sector(name):
-    assert lower(with_repeats(NEARLY_CONSERVING[name], 100)).counted_qubits == 2
+    assert lower(with_repeats(NEARLY_CONSERVING[name], 100), RULES).counted_qubits == 2
 
 
 def test_errors_that_cancel_within_a_block_leave_a_trotter_circuit_its_sector():
@@ -84,8 +85,8 @@ def test_errors_that_cancel_within_a_block_leave_a_trotter_circuit_its_sector():
         for rotate, angle in (circuit.rxx, 0.7), (circuit.ryy, 0.7), (circuit.rzz, 0.3):
             rotate(angle, qubit, qubit + 1)
     circuit = transpile(circuit, basis_gates=["u", "cz"], optimization_level=2, seed_transpiler=1)
-    gates = [*to_circuit(circuit).gates, turn("rz", STEEP)]
-    assert lower(Circuit(12, ["a"], gates)).counted_qubits == 12
+    gates = [*to_circuit(circuit).gates, FREE]
+    assert lower(Circuit(12, ["a"], gates), RULES).counted_qubits == 12
 
 
 @pytest.mark.parametrize("error", [0.0, 2.0**-54, 2.0**-50])
@@ -104,4 +105,4 @@ def test_blocks_of_matrices_are_measured_and_keep_their_sector():
         *(Gate("unitary", (qubit,), matrix=tilt.conj().T) for qubit in range(2)),
         FREE,
     ]
-    assert lower(with_repeats(unit, 100)).counted_qubits == 2
+    assert lower(with_repeats(unit, 100), RULES).counted_qubits == 2

@@ -75,7 +75,7 @@ class Session:
                 planned = _Planned(made, codec.content_hash(made), drift_check_of(made))
                 self._planned.setdefault((two_vectors, strict), planned)
             plan, plan_hash, drift = self._planned[two_vectors, strict]
-            if drift is None or drift.holds_at(_points_in(request)):
+            if drift is None or drift.holds_at(_points_in(request), loss_of(request).overweight):
                 break
         unasked = plan if is_new and len(plan) <= _MOST_UNASKED_BYTES else b""
         call = calls.Compute(plan_hash, self._options, request, unasked)

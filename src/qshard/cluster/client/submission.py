@@ -28,7 +28,8 @@ from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian, needs_metric
 from qshard.procedures.kinds import procedure_at, procedure_of
-from qshard.rank.loss_terms import points_in
+from qshard.procedures.training import Training
+from qshard.rank.loss_terms import LossTerms, points_in
 from qshard.state.layout import Shape
 from qshard.storage.growth import Growth
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of
@@ -48,11 +49,14 @@ def plan_at(
     settings: bytes = b"",
 ) -> bytes:
     """Make the plan of a run that starts or goes on at these parameters."""
-    gradient = procedure_of(kind).needs_lam(optimizer)
-    points = [params, *points_in(procedure_of(kind).targets_in(settings))]
+    procedure = procedure_of(kind)
+    gradient = procedure.needs_lam(optimizer)
+    points = [params, *points_in(procedure.targets_in(settings))]
+    has_loss = settings and issubclass(procedure, Training)
+    loss = codec.decode(settings, LossTerms) if has_loss else LossTerms()
     drift = drift_check_of(usual := plan(gradient, False))
     with suppress(InputError):  # A trial outside an angle's domain may retreat to any point.
-        if drift is None or drift.holds_at(points):
+        if drift is None or drift.holds_at(points, loss.overweight):
             return usual
     return plan(gradient, True)
 

@@ -4,18 +4,12 @@ Each is a `scale` times a `base`, which is a numbered expression: 2t and -t/2 sh
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Iterable
-from typing import NamedTuple, TypeGuard
-
-import numpy as np
+from typing import TypeGuard
 
 from qshard.arithmetic.drift import DriftTerm
-from qshard.arithmetic.plan import Plan
-from qshard.arrays import Floats
 from qshard.compiler.lowering.brackets import cancelling_terms, peeled
+from qshard.compiler.removal import USUAL_RULES, Rules
 from qshard.model.expression import Angle, Expression, add, call, from_linear_form, linear_form
-from qshard.model.problem import Problem
 from qshard.numerics import softmath
 
 CONSTANT = 0
@@ -25,140 +19,14 @@ QUARTER = math.pi / 2
 _QUARTER_SHORTFALL = 6.123233995736766e-17
 _ROUNDING = 1e-15
 _ROUNDING_BUDGET = 1e-11
-_LAST_DIGITS = 2e-14
 _LARGEST_RESIDUE = 1e-13
 _RESIDUE_BUDGET = 1e-12
-MOST_ROUNDING = 2.1e-11
-"""Both budgets, and that of an opening."""
-_MOST_IN_A_MEAN = 3e-11
-"""An error of the state changes an operator's mean by up to twice its spread times as much."""
-_LARGE_WEIGHT = 100.0
 _LARGEST_SPLIT = 32.0
 """Beyond this, multiples of the double nearest to pi drift too far from those of pi."""
 _LARGEST_SUM = 1024.0
 _LARGEST_RATIO = 2.0**64
 _TERM_ROUNDING = 2.0**-52
 _TERMS_A_SUM = 8
-_ORDINARY_FACTOR = 4.0
-
-
-class Graded(NamedTuple):
-    """Sums of errors: all, those beyond an angle's last digits, and those beyond rounding."""
-
-    total: float = 0.0
-    wide: float = 0.0
-    coarse: float = 0.0
-
-    @classmethod
-    def of(cls, error: float) -> "Graded":
-        return cls(error, error * (error > _LAST_DIGITS), error * (error > _LARGEST_RESIDUE))
-
-    def plus(self, other: "Graded") -> "Graded":
-        return Graded(self.total + other.total, self.wide + other.wide, self.coarse + other.coarse)
-
-    def is_within(self, most: "Graded") -> bool:
-        return self.total <= most.total and self.wide <= most.wide and self.coarse <= most.coarse
-
-
-class Rules(NamedTuple):
-    """What lowering may do to a circuit."""
-
-    strict: bool = False
-    """Whether to make no error that grows with an angle or its slope. Structure may stay hidden."""
-    share: float = 1.0
-    """Of each budget. A derivative multiplies the state's error by its parameter's factor."""
-    most: Graded = Graded(MOST_ROUNDING, MOST_ROUNDING, MOST_ROUNDING)
-    """By which what is removed may move the state."""
-    repeats: float = 1.0
-    """By how much a parameter's factors in all gates together exceed what `share` allows for."""
-    proven: float = MOST_ROUNDING
-    """The change of the state that no mean shows, whatever the state is."""
-
-    @property
-    def budgets(self) -> Graded:
-        total, wide, coarse = (self.share * each for each in self.most)
-        return Graded(total, wide, coarse / self.repeats)
-
-    def for_problem(self, problem: Problem) -> "Rules":
-        """Remove so little that the means of its operators do not show it.
-
-        No state has a larger spread than the sum of the coefficients' sizes, so coarse errors are
-        held to that. Those of rounding are held to the spread of a random state, and the smallest
-        to that of a typical basis state, which leaves out a molecule's core energies.
-        """
-        most = self.most
-        for each in problem.operators:
-            sizes = np.abs(each.coefficients)
-            spreads = _length(sizes[each.x != 0]), _length(sizes), math.fsum(sizes.tolist())
-            unseen = (_MOST_IN_A_MEAN / (2 * spread) if spread else math.inf for spread in spreads)
-            most = Graded(*map(min, most, unseen))
-        rules = self._replace(most=most, proven=min(self.proven, most.coarse))
-        is_open = problem.loss or problem.evolution or problem.origin
-        return rules.for_any_weights() if is_open else rules
-
-    def for_any_weights(self) -> "Rules":
-        """For a loss, a spectrum or a stored result. No plan knows what multiplies their errors."""
-        most = Graded(self.most.total, self.most.wide / _LARGE_WEIGHT, 0.0)
-        return self._replace(most=most, proven=self.proven / _LARGE_WEIGHT)
-
-    def magnified(self, gain: float) -> "Rules":
-        """For a circuit whose errors count so many times."""
-        most = Graded(*(each / gain for each in self.most))
-        return self._replace(most=most, proven=self.proven / gain)
-
-    def without_estimates(self) -> "Rules":
-        """Hold errors of every size to the proven bound."""
-        total = min(self.most.total, self.proven / self.repeats)
-        return self._replace(most=self.most._replace(total=total))
-
-    def after(self, removed: Graded) -> "Rules | None":
-        """For the rest of a circuit. None if too much has been removed."""
-        if not any(removed):
-            return self
-        if not removed.is_within(self.budgets):
-            return None
-        left = zip(self.most, removed, self.budgets, strict=True)
-        return self._replace(
-            most=Graded(*(most - (used and most * used / of) for most, used, of in left))
-        )
-
-    def for_angles(self, angles: Iterable[Angle]) -> "Rules":
-        forms = [linear_form(each)[1] for each in angles if isinstance(each, Expression)]
-        if self.strict and any(map(_is_curved, forms)):
-            return self._replace(share=0.0)
-        factor = max([_ORDINARY_FACTOR, *(abs(each) for form in forms for each in form.values())])
-        sums: defaultdict[Expression, float] = defaultdict(float)
-        for form in forms:
-            for atom, each in form.items():
-                sums[atom] += abs(each)
-        repeats = max([factor, *sums.values()]) / factor
-        return self._replace(share=_ORDINARY_FACTOR / factor, repeats=repeats)
-
-
-USUAL_RULES = Rules()
-
-
-def _length(sizes: Floats) -> float:
-    return math.sqrt(math.fsum((sizes * sizes).tolist()))
-
-
-def operator_share(plan: Plan, gradient: bool) -> float:
-    """The share of its budgets that an operator gets, which is less if it is differentiated."""
-    return Rules(strict=plan.strict).for_angles(plan.angles if gradient else ()).share
-
-
-def curved_angles(angles: Iterable[Angle]) -> tuple[Angle, ...]:
-    """The distinct ones that are not linear in the parameters."""
-    return tuple(dict.fromkeys(each for each in angles if _is_curved(linear_form(each)[1])))
-
-
-def steepest_slope(removed: float) -> float:
-    """Bound an angle's slope, so that a derivative is off by no more than at an ordinary factor."""
-    return _ORDINARY_FACTOR * max(MOST_ROUNDING / removed, 1.0)
-
-
-def _is_curved(atoms: Iterable[Expression]) -> bool:
-    return any(atom.operator != "parameter" for atom in atoms)
 
 
 def exact_quarters(angle: float) -> int | None:
@@ -221,14 +89,12 @@ class AngleTable:
         self._numbers: dict[object, int] = {}
         self._phases: dict[int, list[float]] = {}
         self._eighths = 0
-        self._budgets = rules.share * _ROUNDING_BUDGET, rules.share * _RESIDUE_BUDGET
-        self._rounding_left, self._residue_left = self._budgets
-        self._spent, self._most = Graded(), rules.budgets
+        self._rounded = self._residues = 0.0
 
     @property
     def removed(self) -> float:
         """The total of the errors that have been ignored."""
-        return (self._budgets[0] - self._rounding_left) + (self._budgets[1] - self._residue_left)
+        return self._rounded + self._residues
 
     @property
     def drift(self) -> tuple[DriftTerm, ...]:
@@ -298,32 +164,24 @@ class AngleTable:
         halves = round(value / math.pi) if abs(value) <= _LARGEST_SPLIT else 0
         return halves if self.may_round(_distance(halves * math.pi, 2 * halves)) else 0
 
-    def may_round(self, error: float, parts: Graded | None = None) -> bool:
-        """Whether the rounding budget covers this error. If so, the budget is reduced by it.
-
-        A sum of errors comes with its `parts`.
-        """
-        if not error:
-            return True
-        if not (error <= self._rounding_left and self._may_spend(parts or Graded.of(error))):
-            return False
-        self._rounding_left -= error
-        return True
-
-    def _may_spend(self, errors: Graded) -> bool:
-        if fits := (spent := self._spent.plus(errors)).is_within(self._most):
-            self._spent = spent
+    def may_round(self, error: float) -> bool:
+        """Whether the rounding budget covers this error. If so, the budget is reduced by it."""
+        if fits := self._rounded + error <= _ROUNDING_BUDGET and self._may_remove(error):
+            self._rounded += error
         return fits
+
+    def _may_remove(self, error: float) -> bool:
+        return self.removed + error <= self.rules.most
 
     def is_residue(self, value: float, roundings: int = 1) -> bool:
         """May `value` be taken for zero? What rounding does not explain has a smaller budget."""
         size = abs(value)
         if size <= roundings * _ROUNDING:
             return self.may_round(size)
-        if size > min(_LARGEST_RESIDUE, self._residue_left) or not self._may_spend(Graded.of(size)):
-            return False
-        self._residue_left -= size
-        return True
+        most = min(_LARGEST_RESIDUE, _RESIDUE_BUDGET - self._residues)
+        if fits := size <= most and self._may_remove(size):
+            self._residues += size
+        return fits
 
     def cancels(self, total: float, addends: list[float], base: int) -> bool:
         """Is `total`, a signed sum of these scales, zero?"""

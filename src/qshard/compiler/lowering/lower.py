@@ -9,18 +9,16 @@ becomes one rotation by t about X0 X1, since the six Clifford gates then meet an
 are then merged and constant gates fused. docs/internals/lowering.md lists the steps in order.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from copy import deepcopy
-from functools import partial
 from itertools import chain
-from operator import ge
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
-from qshard.compiler.lowering.angles import USUAL_RULES, AngleTable, Rules, exact_quarters
+from qshard.compiler.lowering.angles import AngleTable, exact_quarters
 from qshard.compiler.lowering.blocks.rebuilding import rebuild
 from qshard.compiler.lowering.cliffords import TooManyTermsError, remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
@@ -40,47 +38,13 @@ from qshard.compiler.lowering.starts.product_state import NotSparseError
 from qshard.compiler.lowering.starts.rebuilt import rebuilt_start
 from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
-from qshard.compiler.parities import circuit_parities
+from qshard.compiler.removal import USUAL_RULES, Rules
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 
 
 def lower(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
     """Lower as `lower_whole` does, or with an opening for the same state that conserves more."""
-    return _sparingly(_with_best_opening, circuit, rules)
-
-
-def lower_as_written(circuit: Circuit, rules: Rules) -> LoweredCircuit:
-    """Lower a circuit without a search for its structure."""
-    return _sparingly(partial(lower_whole, searches=False), circuit, rules)
-
-
-def lower_for_any_state(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
-    """Lower a circuit to operations with its whole matrix, and not only with its first column."""
-    return _sparingly(_with_whole_matrix, circuit, rules)
-
-
-def _sparingly(
-    lowering: Callable[[Circuit, Rules], LoweredCircuit], circuit: Circuit, rules: Rules
-) -> LoweredCircuit:
-    """Remove more than the proven bound allows only if the state would otherwise be larger."""
-    lowered = lowering(circuit, rules)
-    if lowered.hidden or not lowered.rounding:  # A rebuilt circuit owes its sector to removal.
-        return lowered
-    proven = _rules_for(circuit, rules).without_estimates()
-    if lowered.rounding <= proven.budgets.total:
-        return lowered
-    closer = lowering(circuit, rules._replace(most=proven.most))
-    return closer if all(map(ge, _savings(closer), _savings(lowered))) else lowered
-
-
-def _savings(circuit: LoweredCircuit) -> tuple[int, ...]:
-    """Count what makes the state smaller: conserved counts, real amplitudes and parities."""
-    parities = len(circuit_parities(circuit))
-    return circuit.counted_qubits, len(circuit.conserved), circuit.real, parities
-
-
-def _with_best_opening(circuit: Circuit, rules: Rules) -> LoweredCircuit:
     best = whole = lower_whole(circuit, rules)
     others = _with_other_openings(circuit, rules)
     while best.counted_qubits < circuit.qubits and (other := next(others, None)):
@@ -89,9 +53,8 @@ def _with_best_opening(circuit: Circuit, rules: Rules) -> LoweredCircuit:
 
 
 def _with_other_openings(circuit: Circuit, rules: Rules) -> Iterator[LoweredCircuit]:
-    rules = _rules_for(circuit, rules)
     for state, start, rest in replacements(circuit):
-        if not (left := rules.after(state.parts)):
+        if not (left := rules.after(state.dropped)):
             continue
         lowered = lower_whole(replace(circuit, gates=[*start, *rest]), left)
         yield replace(lowered, rounding=lowered.rounding + state.dropped)
@@ -114,7 +77,8 @@ def lower_whole(
     return _finished(circuit.qubits, _best_candidate(circuit, rules, searches))
 
 
-def _with_whole_matrix(circuit: Circuit, rules: Rules) -> LoweredCircuit:
+def lower_for_any_state(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
+    """Lower a circuit to operations with its whole matrix, and not only with its first column."""
     gates = [
         replace(gate, name="unitary", matrix=SWAP_MATRIX) if gate.name == "swap" else gate
         for gate in primitive_gates(circuit)
@@ -129,10 +93,6 @@ def _with_whole_matrix(circuit: Circuit, rules: Rules) -> LoweredCircuit:
             merged = _merged(operations, split.angles)
             candidates.append(_LoweringCandidate(split.angles, split.start_wires, 0, merged))
     return _finished(circuit.qubits, max(candidates, key=_LoweringCandidate.score))
-
-
-def _rules_for(circuit: Circuit, rules: Rules) -> Rules:
-    return rules.for_angles(angle for gate in circuit.gates for angle in gate.angles)
 
 
 def _finished(qubits: int, candidate: "_LoweringCandidate") -> LoweredCircuit:
@@ -179,7 +139,7 @@ class _LoweringCandidate(NamedTuple):
 
 def _best_candidate(circuit: Circuit, rules: Rules, searches: bool) -> _LoweringCandidate:
     """The search stops once every qubit belongs to a conserved set."""
-    candidates = _candidates(circuit.qubits, primitive_gates(circuit), _rules_for(circuit, rules))
+    candidates = _candidates(circuit.qubits, primitive_gates(circuit), rules)
     best = next(candidates)
     if not searches:
         return best
@@ -216,7 +176,7 @@ def _rebuilt(
     initial, operations = rebuilt.initial, _merged(rebuilt.operations, angles)
     if given or rebuilt.opening:
         start = rebuilt_start(rebuilt, given or SparseState.basis(0))
-        if not (start and angles.may_round(start.dropped.total, start.dropped)):
+        if not (start and angles.may_round(start.dropped)):
             return
         parts = primitive_gates(Circuit(qubits, [], start.gates))
         _, _, initial, opening = _candidate(SplitCircuit(qubits, parts, angles, True), True)

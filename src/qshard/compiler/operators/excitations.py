@@ -4,7 +4,6 @@ Qubits are read as Jordan-Wigner modes. The test is on the coefficients themselv
 operator needs no label, and whatever fails it stays a Pauli term.
 """
 
-import math
 from functools import reduce
 
 import numpy as np
@@ -13,14 +12,13 @@ from numpy.typing import NDArray
 
 from qshard.arithmetic.terms import PAIR_PATTERNS, Doubles, Hops, Moves, Terms
 from qshard.arrays import Floats, Ints
-from qshard.model.pauli import PauliSum
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.layout import Shape, mask_of, members_of
 
 _RESIDUE_BUDGET = 4e-13
 """For each kind of clean-up."""
 _NEGLIGIBLE = 1e-15
-"""Both are in an operator's `noise_unit`."""
+"""Both are in the unit that `Rules` give an operator."""
 
 
 class Excitations(Struct, frozen=True, eq=False):
@@ -50,12 +48,6 @@ class Excitations(Struct, frozen=True, eq=False):
         for part in self.parts:
             modes |= mask_of(np.flatnonzero(part.hops.amplitudes[:, :-1].any(axis=0)).tolist())
         return sorted([modes & self.spin_up, modes & ~self.spin_up], key=int.bit_count)[::-1]
-
-
-def noise_unit(operator: PauliSum, largest: float = 1.0) -> float:
-    """Rounding noise follows the size of a small operator, such as one in joules."""
-    weight = math.fsum(np.abs(operator.coefficients).tolist())
-    return weight if 0 < weight < largest else largest
 
 
 def jordan_wigner_string(flips: Ints) -> Ints:

@@ -13,9 +13,8 @@ from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.rotated import RotatedRowsPass
 from qshard.arithmetic.terms import terms_of
 from qshard.bases.budget import is_within_budget
-from qshard.compiler.lowering.angles import operator_share
-from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.integrals import integrals_of
+from qshard.compiler.removal import Rules
 from qshard.compiler.sector.late_terms import starting_at
 from qshard.compiler.sector.molecular.same_spin import same_spin_pass
 from qshard.model.pauli import PauliSum
@@ -25,14 +24,14 @@ _Rewritten = tuple[list[Pass], list[Pass]]
 """The passes of a step, and those that complete H psi."""
 
 
-def with_doubled_terms(plan: Plan, hamiltonian: PauliSum) -> Plan | None:
+def with_doubled_terms(plan: Plan, hamiltonian: PauliSum, rules: Rules) -> Plan | None:
     """Rewrite the plan of a circuit that `treats_spins_alike`. None unless H does so too."""
     operator = plan.phases["hamiltonian"]
     passes: list[Pass] = list(operator.passes)
     rewritten = _without_rows(passes, plan.shape) or _without_columns(passes, plan.shape)
     if plan.phases["basis"].passes or not rewritten:
         return None
-    unit = noise_unit(hamiltonian) * operator_share(plan, "backward" in plan.phases)
+    unit = rules.unit_of(hamiltonian, "backward" in plan.phases)
     difference = _spin_difference(hamiltonian, plan.shape, unit)
     if difference and not is_within_budget(plan.cleanup + difference, unit):
         return None

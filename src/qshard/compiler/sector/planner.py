@@ -13,9 +13,8 @@ from qshard.arithmetic.plan import Phase, Plan
 from qshard.arithmetic.reach import reached_by
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
-from qshard.compiler.lowering.angles import operator_share
-from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.pool import pool_rotations
+from qshard.compiler.removal import Rules
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.doubled_terms import with_doubled_terms
 from qshard.compiler.sector.gates import (
@@ -41,7 +40,7 @@ from qshard.state.layout import Parities, Shape, mask_of
 
 
 def with_sector_phases(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool, rules: Rules
 ) -> Plan:
     """`plan` has everything but its phases."""
     shape, start = plan.shape, start_global_mask(plan)
@@ -67,14 +66,14 @@ def with_sector_phases(
 
         With two vectors it ends in the layout of the `entry`, where the adjoint sweep begins.
         """
-        unit = noise_unit(operator, problem.largest_unit)
+        unit = rules.unit_of(operator, gradient=False)
         terms = without_symmetry_noise(
             terms_of(operator, shape), shape, _flips(gates, problem), unit
         )
         keeps_basis = problem.adaptation or problem.repeats_operators
         if exchanged := [] if keeps_basis else exchanged_modes(terms, shape):
             terms = conjugated(terms, exchanged)
-        unit *= operator_share(plan, vectors == 2)
+        unit = rules.unit_of(operator, vectors == 2)
         reached: Parities = ()
         if shape.global_bits and has_exact_zeros:  # Gates and terms may share a symmetry.
             moves = {*_flips(gates, problem), *np.unique(terms.x).tolist()}
@@ -94,7 +93,7 @@ def with_sector_phases(
     stops, cleanup = tuple(compress(count(1), changes)), 0.0
     step = {"forward": Phase("gates", gates.forward, stops=stops, basis_state=circuit.initial)}
     if problem.relaxation:
-        step |= relaxing_phases(problem, plan, gates.last_global_mask, 1 + gradient)
+        step |= relaxing_phases(problem, plan, gates.last_global_mask, 1 + gradient, rules)
         if gradient:
             step["backward"] = Phase("adjoint", gates.adjoint, 2, basis_state=circuit.initial)
     elif problem.hamiltonian is not None:
@@ -135,7 +134,9 @@ def with_sector_phases(
     plan = replace(plan, phases=step | analysis, analysis=tuple(analysis), cleanup=cleanup)
     if plan.relaxation or not (may_be_late and problem.hamiltonian):
         return plan
-    doubled = has_mirror_symmetry(circuit, shape) and with_doubled_terms(plan, problem.hamiltonian)
+    doubled = has_mirror_symmetry(circuit, shape) and with_doubled_terms(
+        plan, problem.hamiltonian, rules
+    )
     return doubled or (with_late_terms(plan) if gradient else plan)
 
 

@@ -52,7 +52,8 @@ CLIFFORD = -1
 _X, _Y, _Z = range(3)
 _AXES = {(1, 0): _X, (1, 1): _Y, (0, 1): _Z}
 _NOISE = noise(64)
-_IGNORED_PHASE = 2e-13
+_IGNORED_SHARE = 0.01
+"""Of the budget, for a global phase."""
 _FIRM = 0.3
 """A rotation by less does not fix its axis well enough to correct a basis."""
 
@@ -105,7 +106,7 @@ class AxisFollower:
             self._turns.clear()
         for qubit in range(len(self.wires)):
             self._return_to_zero(qubit)
-        if abs(self._tiny_phase) > self._angles.rules.share * _IGNORED_PHASE:
+        if abs(self._tiny_phase) > self._angles.rules.most * _IGNORED_SHARE:
             self._angles.add_phase(self._tiny_phase)
         else:
             self._angles.noise += abs(self._tiny_phase)

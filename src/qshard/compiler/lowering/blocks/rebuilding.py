@@ -62,7 +62,7 @@ def rebuild(
     Return None if they seem not to conserve, or only beyond the budget for rounding.
     Unless they act `on_zeros`, the opening also keeps what is a mere phase on a basis state.
     """
-    allowance, hidden = angles.rules.budgets.total, most_hidden(gates)
+    allowance, hidden = angles.rules.most, most_hidden(gates)
     measures = hidden > allowance / 3  # What can be removed leaves more than that third.
     try:
         rebuilt = _Rebuilder(qubits, gates, angles, measures).result(on_zeros)

@@ -13,7 +13,6 @@ from functools import reduce
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.compiler.lowering.angles import Graded
 from qshard.compiler.lowering.starts.pair_gates import (
     IDENTITY,
     PairGate,
@@ -50,7 +49,7 @@ class ProductState:
     """
 
     def __init__(self, qubits: int) -> None:
-        self.parts = Graded()
+        self.dropped = 0.0
         """The lengths of all that was taken for zero."""
         self._usual_states = _SPARE_STATES
         self._factors = {1 << qubit: SparseState.basis(0) for qubit in range(qubits)}
@@ -70,10 +69,6 @@ class ProductState:
         other = copy.copy(self)
         other._factors, other._waiting = dict(self._factors), list(self._waiting)
         return other
-
-    @property
-    def dropped(self) -> float:
-        return self.parts.total
 
     @property
     def is_short(self) -> bool:
@@ -117,7 +112,7 @@ class ProductState:
         return NEGLIGIBLE if self.dropped < BUDGET / 4 else _ROUNDING
 
     def _drop(self, length: float) -> None:
-        self.parts = self.parts.plus(Graded.of(length))
+        self.dropped += length
 
     def _prune(self, mask: int) -> None:
         """Leaves out the states below the rest of the budget, if it covers them all."""

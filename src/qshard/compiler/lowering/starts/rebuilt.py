@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qshard.compiler.lowering.angles import Graded
 from qshard.compiler.lowering.blocks.rebuilding import Rebuilt
 from qshard.compiler.lowering.starts.pair_gates import of_rotation
 from qshard.compiler.lowering.starts.preparing import conserving_gates
@@ -22,7 +21,7 @@ class RebuiltStart(NamedTuple):
     """Gates that conserve the counts of their state, and the length of what was taken for zero."""
 
     gates: list[Gate]
-    dropped: Graded
+    dropped: float
 
 
 def rebuilt_start(rebuilt: Rebuilt, given: SparseState) -> RebuiltStart | None:
@@ -34,7 +33,7 @@ def rebuilt_start(rebuilt: Rebuilt, given: SparseState) -> RebuiltStart | None:
         gates = conserving_gates(state)
     except NotSparseError:
         return None
-    return None if gates is None else RebuiltStart(gates, state.parts)
+    return None if gates is None else RebuiltStart(gates, state.dropped)
 
 
 def _in_pairs(rotations: list[SymbolicRotation]) -> Iterator[SymbolicRotation]:

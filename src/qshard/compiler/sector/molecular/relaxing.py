@@ -3,7 +3,6 @@
 The passes are chosen as for any molecule, but for random integrals that stand in for a step's own.
 """
 
-import math
 from functools import partial
 
 import numpy as np
@@ -11,10 +10,9 @@ from numpy.typing import NDArray
 
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.arrays import Floats
-from qshard.compiler.lowering.angles import operator_share
-from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.integrals import Integrals
 from qshard.compiler.recent import remembered
+from qshard.compiler.removal import Rules, size_of
 from qshard.compiler.sector.density import step_density
 from qshard.compiler.sector.molecular.planner import MolecularPlan, plan_by_spin, priced_pairs
 from qshard.compiler.sector.molecular.turned import NO_TERMS
@@ -24,13 +22,15 @@ from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 
 
-def relaxing_phases(problem: Problem, plan: Plan, home: int, vectors: int) -> dict[str, Phase]:
+def relaxing_phases(
+    problem: Problem, plan: Plan, home: int, vectors: int, rules: Rules
+) -> dict[str, Phase]:
     """Return the phases between the two sweeps, which meet in the layout `home`."""
     operator, space = problem.hamiltonian, problem.relaxation
     assert operator and space
-    weight = math.fsum(np.abs(operator.coefficients).tolist())
+    weight = size_of(operator)
     # Rotated bases cannot apply the penalty on S^2, whose integrals lack a symmetry.
-    unit = 0.0 if space.spin_penalty else noise_unit(operator) * operator_share(plan, vectors == 2)
+    unit = 0.0 if space.spin_penalty else rules.unit_of(operator, vectors == 2)
     densities, passes = _passes(space, weight or 1.0, unit, plan.shape, home, vectors)
     return {
         "basis": Phase("gates"),
