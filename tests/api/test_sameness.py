@@ -458,7 +458,7 @@ def test_a_geometry_goes_on_where_hartree_fock_converges_loosely(cluster, tmp_pa
         qshard.solve(WATER, steps=steps, run=tmp_path, cluster=cluster)
 
 
-@pytest.mark.parametrize("command", [qshard.solve])
+@COMMANDS
 @pytest.mark.parametrize("noise", [3e-9, 1e-6])
 def test_a_held_geometry_gets_no_answer_for_other_integrals(
     noise, command, cluster, tmp_path, mocker

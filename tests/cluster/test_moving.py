@@ -20,6 +20,7 @@ from qshard.storage.retention import collect_garbage
 from qshard.storage.run import Run
 from qshard.storage.shard_files import verify_shards
 from qshard.storage.view import NoSuchRunError
+from tests.support.clusters import StandingCluster
 from tests.support.runs import begun_run, delete_run, flip_a_bit, make_state
 
 
@@ -195,3 +196,28 @@ def import_for(syncs, old, new):
         os._exit(bool(unread(old, new)))
     finally:
         os._exit(1)
+
+
+def test_a_run_that_overtakes_its_import_is_left_none_of_the_copied_files(old, new, monkeypatch):
+    old.go_to(2)
+    assert not unread(old, new)
+    old.go_to(4)
+    copy_state, own = moving.copy_state, {*new.shards.names()}
+
+    def copy_slowly(*arguments):
+        own.update(new.go_to(5).entry.attempts)
+        return copy_state(*arguments)
+
+    monkeypatch.setattr(moving, "copy_state", copy_slowly)
+    assert not unread(old, new) and new.whole_step() == 5
+    assert {*new.shards.names()} == own
+
+
+def test_a_run_whose_folder_is_missing_is_named(new, tmp_path):
+    (tmp_path / "ledger").mkdir()
+    with closing(StandingCluster(tmp_path)) as old, closing(open_any_ledger(old.file)) as ledger:
+        for name in "kept", "lost":
+            begun_run(ledger.run_log(name))
+    shutil.rmtree(tmp_path / "ledger/runs/lost")
+    report = qshard.cluster_import(old.path, new.path)
+    assert [run.name for run in report.runs] == ["kept"] and "gone back" in report.unread["lost"]

@@ -1,6 +1,7 @@
 """Whatever happens to a state's run, its readers get their twins' bits, or the event is refused."""
 
 import shutil
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
@@ -288,3 +289,20 @@ def test_an_evolution_keeps_its_own_save_each_time_that_its_start_is_lost(site, 
     history = site.connection.client.history(site["run"])
     assert len([each for each in said(history, "queued") if "are lost" in each]) == 2
     assert not said(history, "damaged") and not said(history, "repaired")
+
+
+@pytest.mark.parametrize("storage", ["private"])
+def test_another_file_system_s_state_is_copied_except_by_a_temporary_run(site, monkeypatch):
+    def count_kept(_):
+        (run,) = site.folder.glob("qshard-*/run")
+        counts.append(len(site.connection.client.look_up(str(run))[1].kept))
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        assert Path(memory).stat().st_dev != site.folder.stat().st_dev
+        search(source := f"{memory}/source", site.connection)
+        fit(site["fit"], source, site.connection)
+        monkeypatch.setattr(tempfile, "tempdir", str(site.folder))
+        counts = []
+        qshard.evolve(source, STRONG, [0.1], on_step=count_kept, cluster=site.connection)
+    assert qshard.resume(site["fit"], steps=3, cluster=site.connection).step == 3
+    assert counts == [0]

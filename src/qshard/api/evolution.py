@@ -47,6 +47,7 @@ from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.procedures.evolution import KIND, EvolutionSettings
 from qshard.rank.loss_terms import TargetState
+from qshard.storage.manifest import TEMPORARY
 
 _MOST_TIMES, _LONGEST_PHASE = 20_000, 1e9
 """The times travel with every entry of the ledger."""
@@ -136,7 +137,7 @@ def evolve(
             saving = "never" if run is None else save_state
             events = connection.client.train(
                 ref, problem, start.params, None, len(moments), saving, options, KIND, encoded,
-                labels=order_label(problem),
+                labels=order_label(problem) | ({TEMPORARY: 1} if run is None else {}),
             )  # fmt: skip
             if detach:
                 detach_from(connection, events)

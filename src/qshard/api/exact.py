@@ -17,7 +17,7 @@ from qshard.api.relaxed_solution import any_nuclear_gradient, in_final_orbitals
 from qshard.api.run_states import ResultAtStep, RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.same_target import has_target
-from qshard.api.sameness import in_orbitals_of, relaxation_differences, require_same
+from qshard.api.sameness import in_orbitals_of, is_unseen, relaxation_differences, require_same
 from qshard.api.search_problem import System, Wanted, require_whole_search, search_problem
 from qshard.api.search_results import measured_roots, wanted_states
 from qshard.api.search_runs import recipe_of, start_search
@@ -191,9 +191,8 @@ def exact(  # type: ignore[misc]
             settings = states, spin_order, vectors, tolerance, shares
             others = _other_choices(earlier, loaded, electrons, *settings)
             others += relaxation_differences(earlier, relaxing)
-            may_round = isinstance(loaded, Molecule) and loaded.is_from_geometry
             again = _with_settings_of(earlier, question or loaded, electrons)
-            require_same(run, earlier, again, others, may_round)
+            require_same(run, earlier, again, others, is_unseen(loaded))
             if question:
                 require_same_component(question.system, orbitals_of(earlier))
                 require_whole_search(os.fspath(run), earlier, question)

@@ -36,7 +36,7 @@ from qshard.procedures.response import KIND, MOST_APPLICATIONS
 from qshard.procedures.response_records import ResponseRecord, ResponseSettings
 from qshard.rank.loss_terms import TargetState
 from qshard.rank.queries import Expectations, Values
-from qshard.storage.manifest import RunEntry
+from qshard.storage.manifest import TEMPORARY, RunEntry
 
 _STEPS = 300
 _ROUNDED_PHASE = 1e-14
@@ -260,7 +260,7 @@ def respond(
             saving = "never" if run is None else given.get("save_state")
             events = client.train(
                 ref, problem, start.params, None, steps, saving, options, KIND, settings,
-                labels=order_label(problem),
+                labels=order_label(problem) | ({TEMPORARY: 1} if run is None else {}),
             )  # fmt: skip
             if detach:
                 detach_from(connection, events)

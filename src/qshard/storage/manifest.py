@@ -23,6 +23,8 @@ Change: TypeAlias = Literal["create", "epoch", "commit", "save", "note", "replan
 
 PSI = "psi"
 """The name of the stored vector that is the run's own state."""
+TEMPORARY = "temporary"
+"""The label of a run that is removed when its call ends."""
 CIRCUIT_END = 1 << 31
 """The milestone of a simulation whose circuit is wholly applied."""
 

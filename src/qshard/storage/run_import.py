@@ -7,7 +7,7 @@ another import.
 
 import re
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from itertools import count
@@ -25,7 +25,7 @@ from qshard.storage.kept_states import with_attempts, with_readers_of
 from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log
 from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
 from qshard.storage.names import RunName, deleted_under, has_deleted
-from qshard.storage.retention import UNMARKED, attempt_in_copy
+from qshard.storage.retention import UNMARKED, attempt_in_copy, attempt_order
 from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError, entries_in
 
@@ -283,6 +283,12 @@ class RunImport:
                         log.put(new_item, wrap(new_item, rows), twice=True)
                         break
         return replace(entry, change="epoch", **copied)
+
+
+def abandoned_attempts(entry: RunEntry, names: Iterable[str]) -> list[str]:
+    """Pick out the files of an import that the run has overtaken, which it would never prune."""
+    orders = {name: attempt_order(name) or (0, 0) for name in names}
+    return [name for name, (epoch, _) in orders.items() if epoch > entry.epoch + _EPOCHS_AHEAD // 2]
 
 
 def _with_notice(entry: RunEntry, message: str, old: RunCopy) -> RunEntry:

@@ -14,9 +14,10 @@ from qshard.storage.backends import open_any_ledger, require_reachable, shared_s
 from qshard.storage.containment import RunCopy
 from qshard.storage.ledger import LEASE_LOG, DamagedError, Ledger, UnavailableError
 from qshard.storage.places import DiskPlace, FilePlace
-from qshard.storage.run_import import ImportedRun, LackingFilesError, RunImport
+from qshard.storage.run_import import ImportedRun, LackingFilesError, RunImport, abandoned_attempts
 from qshard.storage.state import Content, StoredState
 from qshard.storage.state_copies import copy_state
+from qshard.storage.tally import LogTally
 from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import ClusterFile, read_cluster_file
 
@@ -35,7 +36,7 @@ def import_cluster(cluster: ClusterFile, old_path: Path) -> ImportReport:
     report = ImportReport([], {}, [])
     with closing(open_any_ledger(old)) as source, closing(open_any_ledger(cluster)) as target:
         try:
-            names = sorted(source.run_logs())
+            names = sorted({*source.run_logs(), *_tallied_names(old)})
         except UnavailableError as error:
             advice = f". If that cluster is down, import its data folder, {old.data_folder}"
             raise InputError(f"{error}{advice * bool(old.members)}") from error
@@ -115,6 +116,9 @@ class _Move:
         ]
         if not all(copied):
             problems.append(f"{kept_as} lacks amplitudes that could not be copied. {self._advice}")
+        if shards := shared_shards(self._new, kept_as):
+            for attempt in abandoned_attempts(kept.entry, shards.names()):
+                (shards / attempt).remove()
         self._left_behind |= {state.content for state in copy.entry.states}
         self._arrived |= {state.content for state in kept.entry.states}
         with suppress(InputError):  # A later release's kind of run.
@@ -137,6 +141,12 @@ class _Move:
                 return False
             self._whole.add((kept_as, attempt))
         return True
+
+
+def _tallied_names(cluster: ClusterFile) -> list[str]:
+    """List the runs that a ledger folder has had, so that one whose folder is missing is named."""
+    folder = cluster.shared_directory
+    return LogTally.names_in(Path(folder.path)) if folder else []
 
 
 def _homes_of(cluster: ClusterFile, run: str) -> list[FilePlace]:

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -22,7 +23,7 @@ from qshard.procedures.kinds import vectors_read_by
 from qshard.rank.loss_terms import StoredVector
 from qshard.storage.kept_states import kept_state, with_state
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
-from qshard.storage.manifest import KeptState, RunEntry, RunSpec, identity_of
+from qshard.storage.manifest import TEMPORARY, KeptState, RunEntry, RunSpec, identity_of
 from qshard.storage.run import Run
 from qshard.storage.saved_files import files_of_states
 from qshard.storage.state import Content
@@ -117,6 +118,9 @@ class Targets:
         job = self._job
         if self._has_failed_to_copy:
             return None
+        is_temporary = TEMPORARY in job.entry.spec.labels
+        if is_temporary and not await asyncio.to_thread(_share_a_disk, job.run, vector.run):
+            return None  # A copy might fill the folder for temporary files, which may be memory.
         try:
             own = await asyncio.to_thread(_own_copy, job.run, vector, job.new_attempt())
         except UnavailableError as error:
@@ -148,6 +152,12 @@ def _copy_into(run: Run, name: str, vector: StoredVector) -> None:
         run.begin_epoch()
         if own := _own_copy(name, vector, run.new_attempt()):
             run.keep(partial(_with_copy, own))
+
+
+def _share_a_disk(*runs: str) -> bool:
+    with suppress(OSError):
+        return len({Path(run).stat().st_dev for run in runs}) == 1
+    return False
 
 
 def _own_copy(reader: str, vector: StoredVector, attempt: str) -> KeptState | None:
