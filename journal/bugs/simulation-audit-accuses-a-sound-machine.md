@@ -1,12 +1,14 @@
 # A simulation's last audit accused a sound machine
 
-State: open
+State: fixed
 
-**Found by** [the independent record](../record-0.5.0.md) of etcd, with seed 4 on quiet cores, at f7fd29f6.
+**Found by** [the independent record](../record-0.5.0.md) of etcd. A review of the design, by a model, found the cause.
 
-**How it showed.** A `simulate --run` had 4 ranks on three machines. Within half a second it changed seats twice for its audit, and failed with "their rehearsals differ". A machine was set aside for an hour.
-No machine computed wrongly. The same command failed in the same way from then on, since the doubt is stored. No wrong value was returned. Simulations ended normally in the other records.
+**How it showed.** `simulate --run` of several stages failed with "their rehearsals differ" whenever its machines held unequal numbers of ranks, such as 2, 1 and 1. A sound machine was often set aside, and the stored doubt made every later call fail. Sound ready spares on such machines stayed untested.
 
-**Cause.** Unknown. `Audits._differing` compares each rank's hash of a rehearsal in two seatings, and they differed twice in a row. Our untested guess is that the hash depends on the seating or on earlier work, such as which ranks share a machine.
+**Cause.** In a rehearsal the ranks of one machine traded real rows, and all others got made-up ones. So a rank's hash depended on its neighbours, which change when the ring of machines turns.
 
-**Not tried.** We have not reproduced it, and it has no test. Begin with the record's simulation on machines that hold 2, 1 and 1 ranks.
+**Fix.** A rehearsal makes up every other rank, and is scheduled as for one rank a machine. Only the real proof now tests shared memory.
+A simulation with that doubt of release 0.5.0 is computed again by the same call. Auditing its stored state again would be cheaper, but the doubt may have been right, and the faulty machine drained since.
+
+**Test.** `tests/rank/test_rehearsal.py`: `test_a_rehearsal_does_not_depend_on_which_ranks_share_a_machine`. `tests/cluster/test_debts_and_doubts.py`: `test_a_simulation_that_release_0_5_0_doubted_without_ground_is_computed_again`

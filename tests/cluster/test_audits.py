@@ -325,7 +325,9 @@ def test_successors_that_agree_are_not_blamed_for_a_wrong_step(machines, arm):
     with pytest.raises(qshard.QshardError, match="two groups of machines contradict the run"):
         list(client.resume("a", 4))
     assert not any(node.set_aside for node in client.cluster_status().nodes)
-    assert client.status("a").failures == 4
+    assert (
+        client.status("a").failures == 1 and "Steps 1 to 2 are in doubt" in audit_of(client).doubt
+    )
 
 
 def test_machines_with_unequal_shares_change_seats(standing, arm):

@@ -39,6 +39,21 @@ def test_no_sound_machine_is_set_aside_if_the_job_needs_half_of_all():
     assert_only_faulty_ones_are_set_aside(2, fewest=4)
 
 
+@pytest.mark.parametrize("count", [2, 3, 4])
+def test_a_machine_that_agrees_only_with_itself_gets_no_other_set_aside(count):
+    """Its errors cancel while it has the whole state. Among two, nothing tells which one it is."""
+    machines = set(sorted(MACHINES)[:count])
+    for faulty in machines:
+        health = NodeHealth(set_aside_s=1000)
+        for now in range(200):
+            group = next(machines - each for each in health.exclusions(now, "a") if machines - each)
+            if faulty in group and len(group) > 1:
+                health.failed(Failure("corruption", "the norm is wrong"), group, now, "a")
+            else:
+                health.succeeded(group, now, "a")
+        assert health.quarantined(now).keys() == ({faulty} if count > 2 else set())
+
+
 def set_aside_by_chance(rng, faulty, chance, fewest, attempts):
     """The job keeps its machines until it fails, or is told to leave them."""
     health, group = NodeHealth(set_aside_s=1e9), None

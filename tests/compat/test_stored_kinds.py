@@ -48,6 +48,8 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
     FormerPlan KeptState RunEntry.former RunEntry.kept
+    Meaning OrderEvidence RunSpec.meaning
+    Audit.author Audit.plan EvolutionRecord.observed ResponseRecord.made ResponseRecord.outdated
 """
 """Only a release stores runs, so the next one must store some with these."""
 

@@ -10,7 +10,7 @@ from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
-from qshard.cluster.coordinator import audits, checkpoints, durable_job, handover
+from qshard.cluster.coordinator import audit_times, checkpoints, durable_job, handover
 from tests.simulation.etcd import written_key
 from tests.simulation.faults import Faults, SilentLosses, SpotFaults, StoreFaults
 from tests.simulation.judge import Judge, judge_decision
@@ -87,7 +87,7 @@ def simulate(seed):
         patch.object(handover, "fault_point") as at_stage,
         patch.object(checkpoints, "fault_point", at_stage),
         patch.object(durable_job, "_WORK_PER_REHEARSAL", 0),  # These runs have only a few steps.
-        patch.object(audits, "STEPS_PER_AUDIT", 5),
+        patch.object(audit_times, "STEPS_PER_AUDIT", 5),
     ):
         at_stage.return_value = False
         is_spot, is_mixed = seed >= FIRST_SPOT_SEED, seed >= FIRST_MIXED_SEED

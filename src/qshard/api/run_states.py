@@ -18,7 +18,7 @@ from qshard.arrays import Floats
 from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
-from qshard.errors import InputError, QshardError
+from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.meaning import Meaning
 from qshard.model.problem import Problem
@@ -101,7 +101,7 @@ def state_of(
     connection: Connection, options: Options, run: RunSnapshot, index: int = 0
 ) -> StateSource:
     """Find the source of a run's state with this number."""
-    problem, params = _undoubted_result(connection, run)
+    problem, params = _result_with_state(connection, run)
     if problem.evolution or problem.origin:
         require_state(run.name, index, 1)
         problem, stored = saved_result(connection, run, problem)
@@ -122,7 +122,7 @@ def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> S
     """
     from qshard.api.meaning import whole_meaning  # It imports this module.
 
-    problem, params = _undoubted_result(connection, run)
+    problem, params = _result_with_state(connection, run)
     circuit_of(problem)
     source = _made_by_circuit(connection, Options(), run, problem, params, index)
     circuit = source.problem.circuit.with_meaning(whole_meaning(source))
@@ -130,9 +130,7 @@ def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> S
     return source._replace(problem=replace(source.problem, circuit=circuit), params=params)
 
 
-def _undoubted_result(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
-    if doubt := run.entry.audit.doubt:
-        raise QshardError(f"the run {run.name} has no state to give, since {doubt}")
+def _result_with_state(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
     if run.entry.spec.kind == response.KIND:
         raise InputError(f"the run {run.name} holds spectra, and no state. Use read_spectrum")
     return result_of_run(connection, run)

@@ -232,6 +232,7 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "reason": run.message,
         "step": str(run.step) + f" of {run.steps}" * (run.steps != UNLIMITED_STEPS),
         "progress": run.progress,
+        "audit": run.audit,
         "last commit": run.committed_at and _moment(run.committed_at),
         "steps an hour": run.steps_per_hour and figures(run.steps_per_hour),
         "expected end": run.expected_end and _moment(run.expected_end),

@@ -95,7 +95,7 @@ class Exchanger:
     @property
     def shares_memory(self) -> bool:
         """Whether it reaches some other rank without the network."""
-        return not self._made_up and np.count_nonzero(self.shared.slots >= 0) > 1
+        return not self._made_up and int(np.count_nonzero(self.shared.slots >= 0)) > 1
 
     def run(self, exchange: Exchange, team: Team | None = None) -> None:
         """Peers on this machine and on others are served at the same time."""

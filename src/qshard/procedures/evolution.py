@@ -3,6 +3,7 @@
 from collections.abc import Generator, Sequence
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
@@ -13,9 +14,11 @@ from qshard.procedures.procedure import (
     Actions,
     Ask,
     Commit,
+    Doubt,
     JointAnswer,
     Procedure,
     ProcedureAction,
+    Read,
     repair_events,
     saved_vector,
 )
@@ -32,7 +35,8 @@ if TYPE_CHECKING:
     from qshard.rank.state import LocalState
 
 KIND = "evolve"
-_PROOF_VECTOR = "lam"
+_PROOF_VECTOR, _START = "lam", "start"
+_ACCURACY = 1e-10
 
 _Reaching = Generator[ProcedureAction, Any, Reached]
 
@@ -55,6 +59,8 @@ class EvolutionRecord(Struct, frozen=True):
     """The digest that the run's first machines got from H and a fixed random vector."""
     latest: Reached | None = field(name="latest", default=None)
     saved: Reached | None = field(name="saved", default=None)
+    observed: bytes | None = field(name="observed", default=None)
+    """The observables' means that those machines got in that random vector."""
 
     @classmethod
     def of(cls, entry: RunEntry) -> "EvolutionRecord":
@@ -95,14 +101,16 @@ class TimeEvolution(Procedure):
     @staticmethod
     def operate(state: "LocalState", data: bytes) -> Outcome:
         from qshard.rank.evolution import travel
+        from qshard.rank.observed_noise import observe_noise
 
-        return travel(state, codec.decode(data, Leg))
+        leg = codec.decode(data, Leg)
+        return observe_noise(state) if leg.observes and not leg.origin else travel(state, leg)
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        self._times: list[float] = codec.decode(
-            self.entry.spec.settings, EvolutionSettings
-        ).times.tolist()
+        settings = codec.decode(self.entry.spec.settings, EvolutionSettings)
+        self._times: list[float] = settings.times.tolist()
+        self._has_observables = bool(settings.names)
         self.steps = min(self.steps, len(self._times))
 
     @property
@@ -116,6 +124,14 @@ class TimeEvolution(Procedure):
     def proof(self, plan: bytes) -> Ask | None:
         return None if self._record.proof is None else self._ask_proof()
 
+    def further_proofs(self, plan: bytes) -> list[Ask]:
+        record, (start,), asks = self._record, self.targets, []
+        if record.latest and not start.stored:
+            request = replace(self._request(Leg(start)), vectors=(PSI, _PROOF_VECTOR, _START))
+            digests = {_START: record.latest.start_digest}
+            asks.append(Ask(request, (), digests, "the evolution's start", is_interlude=True))
+        return asks + [self._ask_observables()] * (record.observed is not None)
+
     def later_asks(self, stops: Sequence[int]) -> list[Ask]:
         if not ((latest := self._record.latest) and self.has_steps_left):
             return []
@@ -127,7 +143,10 @@ class TimeEvolution(Procedure):
         if not (self.restored_ask and reached):
             if self._record.proof is None:
                 proof = (yield self._ask_proof()).vectors[_PROOF_VECTOR].digest
-                yield Commit(Advance(data=codec.encode(replace(self._record, proof=proof))))
+                record = replace(self._record, proof=proof)
+                if self._has_observables:
+                    record = replace(record, observed=(yield self._ask_observables()).outcome.data)
+                yield Commit(Advance(data=codec.encode(record)))
             reached = yield from self._catch_up()
         ask = self.restored_ask
         while self.has_steps_left:
@@ -159,6 +178,8 @@ class TimeEvolution(Procedure):
         reached, is_trusted = yield from repeated(self._repeat, latest, self._ask_proof())
         if latest and not is_trusted:
             yield self._ask_leg(reached, reached.time)._replace(digests={PSI: latest.digest})
+        if latest not in (None, reached):
+            yield from self._require_last_row(reached)
         message, saved = "", self.entry.saved
         if self.files_are_damaged:
             message = f"the state of step {self.step} was computed and saved again"
@@ -177,6 +198,18 @@ class TimeEvolution(Procedure):
             events = repair_events(message)
             yield Commit(replace(self._advance(self.step, reached, None), events=events))
         return reached
+
+    def _require_last_row(self, reached: Reached) -> Actions:
+        """Doubt the committed rows, unless the state that overrules the last one gives it too."""
+        request = self._request(Leg(None, reached, reached.time, observes=True))
+        outcome = (yield Ask(request, is_interlude=True)).outcome
+        series = self.entry.answers
+        last = (series.recent or (yield Read(lambda run: run.answers(series.length))))[-1]
+        row, energy = codec.decode(outcome.data, Arrival).row, outcome.energy
+        assert last.numbers is not None and row is not None and energy is not None
+        known, found = np.append(last.numbers, last.value), np.append(row, energy)
+        if not np.allclose(found, known, rtol=_ACCURACY, atol=_ACCURACY):
+            yield Doubt(f"the row of step {self.step} is off by {abs(found - known).max():.1e}")
 
     def _repeat(self) -> _Reaching:
         (start,), done = self.targets, 0
@@ -211,6 +244,10 @@ class TimeEvolution(Procedure):
         request = replace(self._request(Leg()), vectors=(PSI, _PROOF_VECTOR))
         digests = {} if (digest := self._record.proof) is None else {_PROOF_VECTOR: digest}
         return Ask(request, (), digests, "H times the evolution's test vector", is_interlude=True)
+
+    def _ask_observables(self) -> Ask:
+        request, subject = self._request(Leg(observes=True)), "the observables' test"
+        return Ask(request, subject=subject, is_interlude=True, data=self._record.observed)
 
     def _ask_row(self, reached: Reached) -> Ask:
         request = self._request(Leg(None, reached, self._times[self.step], observes=True))

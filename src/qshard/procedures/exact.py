@@ -19,6 +19,7 @@ from qshard.procedures.procedure import (
     repair_events,
     saved_vector,
 )
+from qshard.procedures.repetition import repeated
 from qshard.procedures.training import split_problem
 from qshard.rank.eigen.progress import Application, Eigenvalue, SearchProgress, vector_name
 from qshard.rank.requests import Operate, Outcome
@@ -41,7 +42,6 @@ _REPEATED_S = 30.0
 _FIRST_REPEATED_S = 5.0
 """On the way they are saved after this much, and then after twice as much each time."""
 _PROOF_VECTOR = vector_name(1)
-_MOST_REPETITIONS = 3
 
 _Reaching: TypeAlias = Generator[ProcedureAction, Any, SearchProgress]
 
@@ -174,14 +174,14 @@ class ExactSearch(Procedure):
                     record, plan=self.entry.spec.plan, proof=proof, polishes=not latest.applications
                 )
                 yield Commit(Advance(data=codec.encode(record)))
-            repeated = yield from self._catch_up(saved, latest)
+            reached = yield from self._catch_up(saved, latest)
             is_provisional = SearchRecord.of(self.entry).is_provisional
-            if repeated is not latest:
+            if reached is not latest:
                 message = (
                     f"the steps up to {self.step} came out otherwise when tested machines repeated "
                     "them, twice alike. The search goes on from the repetition"
                 )
-                events, latest = repair_events(message), repeated
+                events, latest = repair_events(message), reached
                 if self.save_state == "never" and not is_provisional:
                     yield Commit(Advance(data=self._encoded(latest, saved), events=events))
                 else:
@@ -258,23 +258,21 @@ class ExactSearch(Procedure):
     def _catch_up(self, saved: SearchProgress, latest: SearchProgress) -> _Reaching:
         """Bring new ranks from the saved vectors to the last committed step, and return `latest`.
 
-        Damage that is too small for any check may have changed the committed steps. So a repetition
-        is returned instead if it comes out twice alike, on machines that pass the proof in between.
-        Such damage may also be in provisional vectors, so no second repetition starts from those.
+        A repetition that overrules it is returned instead. Damage may also be in provisional
+        vectors, so no second repetition starts from those.
         """
-        earlier = None
-        for _ in range(_MOST_REPETITIONS):
-            if earlier:
-                yield self._ask_proof()
-                if SearchRecord.of(self.entry).is_provisional:
-                    saved = SearchProgress()
-            progress = yield from self._repeat(saved, latest)
-            if (found := codec.encode(progress)) == codec.encode(latest):
-                break
-            if found == earlier:
-                return progress
-            earlier = found
-        if progress is not saved and latest.digests:
+        starts: list[SearchProgress] = []
+
+        def repeat() -> Generator[ProcedureAction, Any, bytes]:
+            is_doubtful = starts and SearchRecord.of(self.entry).is_provisional
+            starts.append(SearchProgress() if is_doubtful else saved)
+            return codec.encode((yield from self._repeat(starts[-1], latest)))
+
+        committed = codec.encode(latest)
+        found, is_trusted = yield from repeated(repeat, committed, self._ask_proof())
+        if is_trusted and found != committed:
+            return codec.decode(found, SearchProgress)
+        if found != codec.encode(starts[-1]) and latest.digests:
             yield self._ask_about_vectors(latest, {})
         return latest
 

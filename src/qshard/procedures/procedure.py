@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
 import numpy as np
 
 from qshard.arrays import Floats
+from qshard.codec import content_hash
 from qshard.model.relaxation import RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState
@@ -42,6 +43,7 @@ class Ask(NamedTuple):
     """Whether it comes between steps. Then it is not timed as one, and the same ranks do it."""
     energy: float | None = None
     gradient_sum: float | None = None
+    data: bytes | None = None
     """Those that the outcome must have, because the ledger holds them already."""
 
     def mismatches(self, answer: "JointAnswer") -> Iterator[tuple[str, str]]:
@@ -53,6 +55,8 @@ class Ask(NamedTuple):
         for name, digest in self.digests.items():
             if answer.vectors[name].digest != digest:
                 yield f"digest {digest:016x}", f"{answer.vectors[name].digest:016x}"
+        if self.data not in (None, data := answer.outcome.data):
+            yield f"the hash {content_hash(self.data or b'')[:16]}", content_hash(data)[:16]
         size = abs(self.energy or 0.0) + abs(self.gradient_sum or 0.0)
         tolerance = max(_ACCURACY * min(size, 1.0), _LAST_DIGITS * size)
         for what, known, found in (
@@ -82,6 +86,10 @@ class Commit(NamedTuple):
 
     If another ask comes instead, these may have changed what the ranks hold.
     """
+    is_work: bool = False
+    """Whether it holds a result that an audit must repeat, though it is no step or milestone."""
+    follows_an_audit: bool = False
+    """Whether any audit that is owed must come first, since no later one could repeat that work."""
 
 
 class Read(NamedTuple):
@@ -94,7 +102,19 @@ class AwaitClient(NamedTuple):
     """Keep the ranks until a client has given the procedure more steps. The reply is if it has."""
 
 
-ProcedureAction: TypeAlias = Ask | Commit | Read | AwaitClient
+class Overrule(NamedTuple):
+    """Have a repetition with this hash take the last commit's place, or have other ranks try."""
+
+    result: str
+
+
+class Doubt(NamedTuple):
+    """End the run, since such a repetition has shown that a committed result is wrong."""
+
+    finding: str
+
+
+ProcedureAction: TypeAlias = Ask | Commit | Read | AwaitClient | Overrule | Doubt
 Actions: TypeAlias = Generator[ProcedureAction, Any, None]
 
 
@@ -238,6 +258,10 @@ class Procedure:
     def proof(self, plan: bytes) -> Ask | None:
         """Choose committed work that a machine must reproduce before it is trusted with more."""
         return None
+
+    def further_proofs(self, plan: bytes) -> list[Ask]:
+        """List the work that `proof` lacks. Only other machines than its own need repeat it."""
+        return []
 
     def next_ask(self) -> Ask | None:
         """Name the ask that follows `entry`, if new ranks must first do other work to reach it.

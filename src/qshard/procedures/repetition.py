@@ -3,7 +3,8 @@
 from collections.abc import Callable, Generator
 from typing import Any, TypeVar
 
-from qshard.procedures.procedure import Ask, ProcedureAction
+from qshard import codec
+from qshard.procedures.procedure import Ask, Overrule, ProcedureAction
 
 T = TypeVar("T")
 
@@ -18,14 +19,16 @@ def repeated(
     """Repeat the work since the last save. Return what it reached, and whether that can be trusted.
 
     Damage that is too small for any check may have changed the committed step. So a repetition is
-    also trusted if it comes out twice alike, on machines that pass the proof in between.
+    also trusted if it comes out twice alike, on machines that pass the proof in between, and if
+    the driver lets it overrule the commit.
     """
     reached = yield from repeat()
-    is_trusted = committed in (None, reached)
     for _ in range(_MOST_REPETITIONS - 1):
-        if is_trusted:
+        if committed in (None, reached):
             break
         yield proof
         earlier, reached = reached, (yield from repeat())
-        is_trusted = reached in (committed, earlier)
-    return reached, is_trusted
+        if reached == earlier:
+            yield Overrule(codec.content_hash(codec.encode(reached))[:16])
+            return reached, True
+    return reached, committed in (None, reached)

@@ -13,7 +13,9 @@ from qshard.procedures.procedure import (
     Actions,
     Ask,
     Commit,
+    Doubt,
     JointAnswer,
+    Overrule,
     Procedure,
     ProcedureAction,
     Read,
@@ -48,6 +50,7 @@ KIND = "spectrum"
 MOST_APPLICATIONS = 5000
 """Of one recurrence. Its matrix is diagonalised whole."""
 _LAM = "lam"
+_ACCURACY = 1e-10
 
 
 class _Others(Struct):
@@ -117,6 +120,14 @@ class Response(Procedure):
     def proof(self, plan: bytes) -> Ask | None:
         digest = dict(self._record.proofs.values()).get(codec.content_hash(plan))
         return None if digest is None else self._ask_proof(digest)
+
+    def further_proofs(self, plan: bytes) -> list[Ask]:
+        record, starts = self._record, self._settings.starts
+        own = [number for number in record.made if starts[number].source == record.part]
+        return [
+            self._ask_image(number)._replace(digests={PSI: record.images[number].digest})
+            for number in (own if codec.content_hash(plan) == record.plan else ())
+        ]
 
     def next_ask(self) -> Ask | None:
         number, record = self._next, self._record
@@ -191,7 +202,7 @@ class Response(Procedure):
         kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
         commit = self._commit(kept, plan=codec.content_hash(plan), part=part)
         needed = self._record.root, *(own for own, _ in self._record.proofs.values())
-        yield Commit(replace(commit.advance, plan=plan, other_plans=needed))
+        yield Commit(replace(commit.advance, plan=plan, other_plans=needed), follows_an_audit=True)
 
     def _is_needed(self, name: str) -> bool:
         """Tell whether a vector is other than an image of a part that has reached the goal."""
@@ -202,17 +213,23 @@ class Response(Procedure):
         return name not in map(_image, done)
 
     def _make_image(self, number: int, saves: bool = False) -> Actions:
-        making = MakeImage(self.targets[0], self._settings.starts[number].operators)
-        answer: JointAnswer = yield self._interlude(making)._replace(saves=(PSI,) * saves)
+        answer: JointAnswer = yield self._ask_image(number)._replace(saves=(PSI,) * saves)
         image, vectors = codec.decode(answer.outcome.data, Image), None
-        if earlier := self._record.images.get(number):  # Another plan may round it otherwise.
+        earlier, made = self._record.images.get(number), self._record.made
+        if earlier and number in made and image.digest != earlier.digest:
+            yield Overrule(f"{image.digest:016x}")
+            if abs(image.norm - earlier.norm) > _ACCURACY:
+                yield Doubt(f"image {number} has the length {image.norm!r}, not {earlier.norm!r}")
+        if earlier:  # Another plan may round it otherwise.
             image = replace(image, norm=earlier.norm)
         if saves and image.norm:
             vectors = self.entry.vectors | {
                 _image(number): saved_vector(self.step, answer.vectors[PSI])
             }
-        if vectors or image != earlier:
-            yield self._commit(vectors, images=self._record.images | {number: image})
+        if vectors or image != earlier or number not in made:
+            images = self._record.images | {number: image}
+            commit = self._commit(vectors, images=images, made=(*sorted({*made, number}),))
+            yield commit._replace(is_work=True)
 
     def _fetch_image(self, number: int) -> Actions:
         """Make psi an image, unless that is known to be zero."""
@@ -258,6 +275,11 @@ class Response(Procedure):
         """Give the ranks the vectors of a recurrence's last commit, and return that, if any."""
         latest, proof = self._record.latest.get(number), self._record.proofs[self._record.part][1]
         repeat = partial(self._repeat, number, latest.length if latest else 0)
+        if number in self._record.outdated:
+            others = {each: own for each, own in self._record.latest.items() if each != number}
+            rest = tuple(each for each in self._record.outdated if each != number)
+            yield self._commit(latest=others, outdated=rest)  # The new plan begins it again.
+            return None
         link, is_trusted = yield from repeated(repeat, latest, self._ask_proof(proof))
         if latest and link != latest:
             if not is_trusted:
@@ -316,6 +338,10 @@ class Response(Procedure):
         return Ask(
             request, (), digests, "the image of the spectrum's test vector", is_interlude=True
         )
+
+    def _ask_image(self, number: int) -> Ask:
+        making = MakeImage(self.targets[0], self._settings.starts[number].operators)
+        return self._interlude(making)._replace(subject=f"the spectrum's image {number}")
 
     def _ask_extension(self, number: int, link: ChainLink, step: int) -> Ask:
         settings, images = self._settings, self._record.images

@@ -89,13 +89,18 @@ class ResponseRecord(Struct, frozen=True):
     images: dict[int, Image] = field(name="images", default_factory=dict)
     latest: dict[int, ChainLink] = field(name="latest", default_factory=dict)
     saved: dict[int, ChainLink] = field(name="saved", default_factory=dict)
+    made: tuple[int, ...] = field(name="made", default=())
+    """The images whose digests are known to be those of the present plans."""
+    outdated: tuple[int, ...] = field(name="outdated", default=())
+    """The recurrences whose `latest` links are of earlier plans, which may round otherwise."""
 
     @classmethod
     def of(cls, entry: RunEntry) -> "ResponseRecord":
         plan = entry.spec.plan
         old = codec.decode(entry.data, cls) if entry.data else cls(plan, plan)
         saved = {k: link for k, link in old.saved.items() if end_name(k, PSI) in entry.vectors}
-        same = old if old.plan == plan else cls(plan, plan, images=old.images, latest=old.latest)
+        anew = cls(plan, plan, images=old.images, latest=old.latest, outdated=(*old.latest,))
+        same = old if old.plan == plan else anew
         return replace(same, saved=saved)  # A new plan takes the vectors away.
 
     def is_zero(self, number: int) -> bool:

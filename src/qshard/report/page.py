@@ -33,7 +33,7 @@ def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluste
     with connected(cluster) as connection:
         client = connection.client
         found = client.snapshot(name)
-        status, problem = client.status(found), client.result(found)[0]
+        status, problem = client.status(found), client.present_problem(found)
         history = client.surviving_history(found)
         results = result_charts(connection, found)
     gaps = [*map(str, history.gaps)]

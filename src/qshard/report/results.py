@@ -18,7 +18,9 @@ _MOST_CHARTS = 12
 
 
 def result_charts(connection: Connection, run: RunSnapshot) -> dict[str, str]:
-    """Draw them, by their titles. A run of another kind has none, nor one whose rows are lost."""
+    """Draw them, by their titles. Other kinds have none, nor a run whose rows are unusable."""
+    if run.entry.audit.doubt:
+        return {}
     try:
         if run.entry.spec.kind == evolution.KIND and run.entry.steps.length:
             return _series(evolution_of(connection, run))

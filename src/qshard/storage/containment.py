@@ -22,15 +22,6 @@ class RunCopy(RunView):
     def name_log(self) -> Log:
         return self._name_log
 
-    @property
-    def blob_names(self) -> list[str]:
-        """The hashes of the problem, the plans and the snapshots that it needs."""
-        previous_plan = self.entry.growth.previous_plan if self.entry.growth else ""
-        audit, former = self.entry.audit, self.entry.former
-        plans = *self.entry.plans, previous_plan, *(former.plans if former else ())
-        names = self.spec.problem, *plans, audit.snapshot, *audit.deferred
-        return [*filter(None, names)]
-
     def has_blob(self, content_hash: str) -> bool:
         try:
             self.blob(content_hash)

@@ -323,7 +323,7 @@ class Run(RunView):
             former = entry.former or FormerPlan.of(entry)
             if self._has_plan(former.plans, former.arithmetic, plan_hash, arithmetic):
                 return self.undo_replan(activity)
-            anew = Advance(milestone=0, vectors={}, audit=Audit())
+            anew = Advance(milestone=0, vectors={})
             fields |= anew.fields_for(entry) | {"former": former}
         return self._write_plan(plan_hash, arithmetic, activity, fields)
 
@@ -360,13 +360,17 @@ class Run(RunView):
             f"gave way to {plan[:12]} (arithmetic {arithmetic})"
         )
         spec = replace(self.spec, plan=plan, arithmetic=arithmetic)
-        self._write("replan", activity, [StoredEvent("replan", message)], (), spec=spec, **fields)
+        audit, told = self.entry.audit.at_replan(
+            self.spec.plan, self.spec.arithmetic == arithmetic, self.step
+        )
+        events = [*told, StoredEvent("replan", message)]
+        self._write("replan", activity, events, (), spec=spec, audit=audit, **fields)
 
     def pass_audit(self, is_interim: bool, events: Sequence[StoredEvent] = ()) -> None:
         """Record that other machines have reproduced the last commit."""
         self._require_epoch()
-        earlier = self.entry.audit.snapshot
-        audit = Audit(self.step, store_snapshot(self), is_interim=is_interim)
+        earlier, author = self.entry.audit.snapshot, self.entry.audit.author
+        audit = Audit(self.step, store_snapshot(self), is_interim=is_interim, author=author)
         self._write("note", None, events, audit=audit)
         if earlier not in ("", audit.snapshot):
             self.log.discard(earlier)
@@ -377,12 +381,24 @@ class Run(RunView):
         deferred = tuple(dict.fromkeys([*self.entry.audit.deferred, store_snapshot(self)]))
         self._write("note", None, events, audit=replace(self.entry.audit, deferred=deferred))
 
-    def clear_deferred(self, events: Sequence[StoredEvent] = ()) -> None:
-        """Record that those commits have been reproduced."""
+    def clear_deferred(self, snapshot: str, events: Sequence[StoredEvent] = ()) -> None:
+        """Record that one such commit has been reproduced."""
+        others = tuple(each for each in self.entry.audit.deferred if each != snapshot)
+        self.note_audit(replace(self.entry.audit, deferred=others), events)
+        self.log.discard(snapshot)
+
+    def waive_audit(self, reason: str, events: Sequence[StoredEvent] = ()) -> None:
+        """End the debts that nothing can pay, with a notice that names their steps."""
+        deferred, (audit, told) = (
+            self.entry.audit.deferred,
+            self.entry.audit.waived(self.step, reason),
+        )
+        self.note_audit(audit, [*events, *told])
+        self._discard_all(deferred)
+
+    def note_audit(self, audit: Audit, events: Sequence[StoredEvent] = ()) -> None:
         self._require_epoch()
-        audit = self.entry.audit
-        self._write("note", None, events, audit=replace(audit, deferred=()))
-        self._discard_all(audit.deferred)
+        self._write("note", None, events, audit=audit)
 
     def return_to_audit(self, activity: Activity) -> None:
         """Give up the steps since the last audit, which are then computed again."""

@@ -46,6 +46,15 @@ def entry_at(run: RunView, snapshot: str) -> RunEntry:
     return replace(run.entry, manifest=kept.manifest, steps=kept.steps, growth=kept.growth)
 
 
+def as_computed(entry: RunEntry) -> RunEntry:
+    """Give the entry with the plan that has computed its last commit, whatever came after."""
+    manifest, growth = entry.manifest, entry.growth
+    plan = manifest.plan if manifest else entry.audit.plan or entry.spec.plan
+    if manifest and growth and growth.step == manifest.step:  # It has the next round's angles.
+        return replace(entry, growth=replace(growth, previous_plan=plan))
+    return replace(entry, spec=replace(entry.spec, plan=plan))
+
+
 def fields_at_audit(run: RunView) -> dict[str, object]:
     """List what changes when the run goes back, and store the objects that it then names.
 
@@ -70,7 +79,7 @@ def fields_at_audit(run: RunView) -> dict[str, object]:
         for page in range(shorter.pages)
     ]
     list(run.going_through(rename, renamed))
-    audit = replace(entry.audit, is_owed=False, deferred=(), doubt="")
+    audit = replace(entry.audit, is_owed=False, deferred=(), doubt="", author="", plan="")
     back = Advance(
         milestone=kept.milestone,
         manifest=kept.manifest,

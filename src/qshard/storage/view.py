@@ -166,6 +166,15 @@ class RunView:
     def saved(self) -> SavedState | None:
         return self.entry.saved
 
+    @property
+    def blob_names(self) -> list[str]:
+        """The hashes of the problem, the plans and the snapshots that it needs."""
+        previous_plan = self.entry.growth.previous_plan if self.entry.growth else ""
+        audit, former = self.entry.audit, self.entry.former
+        plans = *self.entry.plans, previous_plan, audit.plan, *(former.plans if former else ())
+        names = self.spec.problem, *plans, audit.snapshot, *audit.deferred
+        return [*dict.fromkeys(filter(None, names))]
+
     def blob(self, content_hash: str) -> bytes:
         """The problem or the plan, as `spec` names them."""
         return get_blob(self.log, content_hash)
@@ -236,18 +245,22 @@ class RunView:
             *map(str, self.gaps),
             *(fault for each in self._bad_copies().items() if (fault := self._as_damage(*each))),
         ]
-        for content_hash in self.spec.problem, *self.entry.plans:
+        for content_hash in self.blob_names:
             try:
                 self.blob(content_hash)
             except DamagedError as error:
-                faults.append(str(error))
+                faults += [str(error)] * self._still_needs(content_hash)
         return faults
+
+    def _still_needs(self, content_hash: str) -> bool:
+        """Tell whether the run names a blob even now. Jobs discard snapshots and old plans."""
+        return content_hash in RunView(self._name_log).blob_names
 
     def _as_damage(self, item: str, fault: str) -> str | None:
         """Excuse a missing copy of a blob of formats 1 to 3, and of a page of formats 1 and 2."""
         if not fault.endswith(NO_COPY):
             return fault
-        is_blob = item in (self.spec.problem, self.spec.plan)
+        is_blob = item in self.blob_names
         is_early_blob = is_blob and format_of(self.log.get(item) or b"") < _FIRST_WITH_TWO_BLOBS
         return None if is_early_blob or self.log is self._name_log else fault
 
@@ -258,7 +271,7 @@ class RunView:
             for name, series in self.series.items()
             for page in range(series.pages)
         )
-        items = self.spec.problem, *self.entry.plans, *pages
+        items = *self.blob_names, *pages
         faults = [*self.going_through(self.log.damaged_copy, items)]
         return {item: fault for item, fault in zip(items, faults, strict=True) if fault}
 

@@ -46,6 +46,7 @@ from qshard.procedures.kinds import procedure_at, procedure_of
 from qshard.rank.loss_terms import TargetState
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
+from qshard.storage.audit import require_undoubted
 from qshard.storage.history import StoredAnswer
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry, identity_of, params_of, shape_of
@@ -317,7 +318,7 @@ class Client:
         found = self._backend.describe(asked, is_patient=last_entry is not None)
         if last_entry:
             found = replace(
-                found, entry=last_entry, state=None, ranks=(), progress=None, spares=None
+                found, entry=last_entry, state=None, ranks=(), progress=None, spares=None, audit=""
             )
         return RunSnapshot(run.name, identity_of(_required(run, found.entry).spec), found=found)
 
@@ -337,13 +338,18 @@ class Client:
         return codec.decode(self._stored_object(run, "problem"), Problem)
 
     def result(self, run: RunSnapshot) -> tuple[Problem, Floats]:
-        """Return the problem with the run's present circuit and orbitals, and its parameters."""
+        """Return the `present_problem` and its parameters, unless they are in doubt."""
+        require_undoubted(run.name, run.entry.audit.doubt)
+        return self.present_problem(run), params_of(run.entry)
+
+    def present_problem(self, run: RunSnapshot) -> Problem:
+        """Read the problem with the run's present circuit and orbitals."""
         problem = self._grown_problem(run, entry := run.entry)
         if entry.spec.relaxes:
             from qshard.chemistry.relaxed_problem import in_orbitals  # Few commands need chemistry.
 
             problem = in_orbitals(problem, procedure_at(entry).orbitals)
-        return replace(problem, loss=None), params_of(entry)
+        return replace(problem, loss=None)
 
     def shape(self, run: RunSnapshot) -> Shape | None:
         """Find the run's storage and split, which before its first step only its plan has."""
@@ -366,6 +372,7 @@ class Client:
 
     def surviving_answers(self, run: RunSnapshot) -> tuple[dict[int, StoredAnswer], str]:
         """Read the answers that are not lost, by their steps from 0, and name the others."""
+        require_undoubted(run.name, run.entry.audit.doubt)
         series, found, gaps = run.entry.answers, dict[int, StoredAnswer](), []
         for first in range(0, paged := series.pages * series.page_rows, series.page_rows):
             call = calls.FetchAnswers(self._ref(run), first + 1, allows_gap=True)

@@ -1,209 +1,337 @@
 """Audits: machines repeat each other's work, so that one with a lasting defect finishes no run.
 
-The ranks start again with each machine in another's seat, and compute the procedure's proof.
+The ranks start again with each machine in another's seat, and compute the procedure's proofs.
 Earlier steps are repeated in any seats: those of machines that have left, and a lone machine's own.
 journal/repeating-work.md has the other designs that were weighed.
 """
 
 import math
+import time
 from contextlib import suppress
 from copy import copy
 from functools import partial
-from typing import TYPE_CHECKING, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 from msgspec.structs import replace
 
-from qshard.cluster.coordinator.failure import AuditError, DigestMismatchError
+from qshard.cluster.coordinator.audit_times import TIME_SHARE, AuditTimes
+from qshard.cluster.coordinator.dissent import Dissent
+from qshard.cluster.coordinator.failure import AuditError, DigestMismatchError, Failure
+from qshard.cluster.coordinator.inquiry import Comparison, Inquiry
 from qshard.cluster.coordinator.job import Reason
 from qshard.cluster.coordinator.rank_group import RankGroup, listing
-from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.seating import Seats, has_moved, seats_of
-from qshard.cluster.protocol.events import NoticeKind
-from qshard.cluster.protocol.orders import Load
+from qshard.cluster.protocol.events import Notice, NoticeKind
+from qshard.cluster.protocol.orders import Cause
 from qshard.procedures.procedure import Ask, Commit, Procedure
 from qshard.storage.advance import Advance
+from qshard.storage.audit import Audit
+from qshard.storage.history import StoredEvent
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry
-from qshard.storage.snapshots import entry_at
-from qshard.wire import clock
+from qshard.storage.snapshots import as_computed, entry_at
+from qshard.units import counted
 
 if TYPE_CHECKING:
     from qshard.cluster.coordinator.durable_job import DurableJob
 
-STEPS_PER_AUDIT = 100
-_TIME_SHARE, _FREE_S = 0.02, 0.5
-"""Audits are put off while they have taken more than this share of the job's time, and so much."""
-_DISTURBANCES = "leaving", "handed_over", "failed", "adopted"
-"""These come in bursts, and the next one must find ranks to hand over or to adopt."""
-_MOST_SILENCES = 30
-"""An audit waits at most so many times `silence_s` for such a burst to end."""
-_WAITS = "failed", "queued", "displaced", "paused", "refused"
 _MOST_DEFERRED = 8
 """Steps that wait for one audit. Machines that leave more often would cost more than its share."""
 
 
-class _Inquiry(NamedTuple):
-    """A rehearsal that other seats are to repeat, and what has been found if it differs."""
+class OtherPlanNeeded(Exception):
+    """Work is to be repeated that only this earlier plan gives."""
 
-    finding: str
-    rehearsal: KnownRehearsal
-    name_of_rank: list[str]
-    is_second: bool = False
+    def __init__(self, plan_hash: str) -> None:
+        super().__init__(plan_hash)
+        self.plan_hash = plan_hash
 
 
 class Audits:
-    """Decides when one job's audits are due, and carries them out over two groups of ranks."""
+    """Owns one job's debts and doubts. A debt ends only by a repetition, or by a stored notice."""
 
     def __init__(self, job: "DurableJob") -> None:
-        self._job = job
+        self._job, self._times, self._dissent = job, AuditTimes(), Dissent()
         self._authors: Seats = {}
         """Those that computed the last commit, or have repeated it in their place."""
         self._untested: set[str] = set()
         """Those of the last commit's machines without which it has not been repeated."""
         self._first: RunEntry | None = None
         """This job's first entry with a step of the present plan."""
-        self._sample: _Inquiry | None = None
-        """The rehearsal that other seats are to repeat, beside a proof that may lack a kernel."""
-        self._inquiry: _Inquiry | None = None
+        self._inquiry: Inquiry | None = None
         self._differed = ""
         """The subject of a repetition that has differed once."""
-        self._is_last = False
-        self._tried_step = 0
-        self._since = self._began_at = self._due_since = math.inf
-        self._spent_s, self._disturbed_at = 0.0, -math.inf
+        self._passed: set[str] = set()
+        """The subjects that other seats have repeated since the last commit."""
+        self._leavers = 0
+        """The commits since the last audit after which an untested machine has left."""
+        self._is_last = self._has_tried = False
+        """The second tells whether an audit was made since the last commit, even if in vain."""
 
     @property
     def is_owed(self) -> bool:
         """Whether the run may not end without one."""
-        job = self._job
-        is_open = bool(self._differed or job.entry.audit.deferred or self._is_owed_alone)
-        return self._needs_other_seats or (is_open and not job.goal.repair_only)
+        audit = self._audit
+        is_open = audit.is_owed or audit.deferred or self._differed or self._is_owed_alone
+        return bool(is_open) and not self._job.goal.repair_only
 
     @property
     def way_back(self) -> str:
         """Say how to go on without the work since the last audit."""
-        name, audit = self._job.run, self._job.entry.audit
-        if audit.snapshot:
-            return f"qshard resume {name} --from-audit goes on from step {audit.step}"
+        if self._audit.snapshot:
+            return (
+                f"qshard resume {self._job.run} --from-audit goes on from step {self._audit.step}"
+            )
         return "Delete the run, and begin it again"
 
-    def require_no_doubt(self) -> None:
-        if (doubt := self._job.entry.audit.doubt) and not self._inquiry:
-            raise AuditError(doubt)
+    @property
+    def prover(self) -> Procedure:
+        """The procedure whose proofs test a new machine."""
+        return self._auditor if self._audit.plan else self._job.procedure
+
+    @property
+    def shunned(self) -> set[str]:
+        """The machines to do without while another one is to repeat a lone machine's commit."""
+        author = self._audit.author
+        is_asking = author and self._job.former_seats.keys() == {author}
+        return {author, *self._dissent.exhausted} if is_asking else set()
+
+    @property
+    def needs_equal_shares(self) -> bool:
+        return bool(self._inquiry and self._inquiry.needs_equal_shares)
+
+    @property
+    def description(self) -> str:
+        """Say what the audit that is under way has left to do, if there is one."""
+        if not (self._job.former_seats or self._times.is_running):
+            return ""
+        text = "machines are repeating each other's work"
+        if deferred := len(self._audit.deferred):
+            text += f", and first {counted(deferred, 'step')} of machines that have left"
+        return f"{text}. Audits have taken {100 * self._times.share:.2g}% of the job's time"
+
+    def is_alone(self, group: RankGroup) -> bool:
+        """Tell whether the ranks' one machine has done all the work, and no other can be asked."""
+        job, audit = self._job, self._audit
+        is_own = not audit.is_owed and group.names >= {audit.author} - {""}
+        return job.context.is_private or (is_own and not job.has_other_machines)
+
+    async def require_no_doubt(self) -> None:
+        """Refuse to go on from doubted work, or compute it again if the doubt had no ground."""
+        if self._audit.has_groundless_doubt:
+            event = StoredEvent("repaired", "its audit was no fair test, so the run begins again")
+            anew = Advance(milestone=0, data=b"", vectors={}, audit=Audit(), events=(event,))
+            await self._job.write(lambda run, events: run.commit(anew, None, events))
+        if self._audit.doubt and not self._inquiry:
+            raise AuditError(self._audit.doubt)
 
     def note(self, kind: NoticeKind) -> None:
-        """Take in a notice. A failure ends an inquiry, and no wait is a cost of an audit."""
-        if kind in _DISTURBANCES:
-            self._disturbed_at = clock.now()
-        if kind in _WAITS:
-            self._began_at = math.inf
-        if kind == "failed":
+        """Take in a notice."""
+        self._times.note(kind)
+
+    def note_failure(self, cause: Cause) -> None:
+        """Put off an audit on the way that a loss has cut short. What it has repeated stays."""
+        is_disputed = self._differed or self._dissent.dissenters or cause == "corruption"
+        if self._audit.doubt:
             self._inquiry = None
+        elif not (self._is_last or self._audit.plan or is_disputed):
+            self._job.former_seats = {}
+
+    async def weigh(self, failure: Failure, group: RankGroup) -> None:
+        """Draw what follows from a failure of these ranks, before they are started again.
+
+        If they have contradicted a lone machine, only a third can tell who is right.
+        """
+        if failure.cause != "corruption":
+            return
+        job, author = self._job, self._audit.author
+        was_last_resort = bool(self.shunned) and group.names <= self._dissent.exhausted
+        self._dissent.note_failure(group)
+        if not isinstance(failure, DigestMismatchError) or self._audit.doubt:
+            return
+        if self._dissent.is_confirmed(failure.finding, group):
+            finding = f"two groups of machines contradict the run: {failure.finding}"
+            if self._audit.step == job.step > 0:
+                raise AuditError(f"{finding}. {failure.causes}")
+            await self.doubt(finding, "A machine that had the run's ranks computed wrongly")
+        if was_last_resort:
+            self._require_no_dissent()
+        if author and job.has_other_machines and not job.goal.repair_only:
+            job.former_seats = {author: 1}
+            await self._store(replace(self._audit, is_owed=True))
+
+    def require_witness(self, group: RankGroup, result: str) -> None:
+        """Let a repetition take the last commit's place only if other seats have got it too."""
+        if not (self.is_alone(group) or self._dissent.overrules(result, group)):
+            self._job.former_seats = seats_of(group.counts)
+            raise DigestMismatchError(
+                f"the work up to step {self._job.step} came out otherwise, as {result}"
+            )
+
+    async def doubt(self, finding: str, blame: str, culprit: str = "") -> NoReturn:
+        """Record that the work since the last audit is in doubt, and end the job."""
+        await self._store_doubt(finding, blame)
+        raise AuditError(self._audit.doubt, culprit)
 
     async def defer_for_leavers(self, commit: Commit, group: RankGroup) -> None:
         """Keep the last commit for the next audit, if one of its machines has left.
 
-        Call this before a commit. To repeat it now would undo what a ready spare gains. A new plan
-        could not repeat it.
+        Call this before a commit. To repeat it now would undo what a ready spare gains.
         """
-        job, audit = self._job, self._job.entry.audit
+        job = self._job
         if job.entry.manifest:
             if job.step > job.procedure.replanned_at:
                 self._first = self._first or job.entry
-            has_room = len(audit.deferred) < _MOST_DEFERRED
-            if self._untested - group.names and audit.step < job.step and has_room:
-                await job.write(lambda run, events: run.defer_audit(events))
-            if commit.advance.plan and job.entry.audit.deferred:
+            if self._untested - group.names and self._audit.step < job.step:
+                await self._defer()
+            if commit.advance.plan and self._audit.deferred:  # Its commit discards older plans.
+                self._times.start()
                 await self._repeat_deferred(group)
+                self._times.stop()
+                self._leavers = 0
         self._untested = group.names
 
     def note_repeated(self, group: RankGroup) -> None:
+        """Note that these ranks have reproduced the last commit."""
         self._untested &= group.names
+        group.agrees_with = {self._audit.author} - {""}
 
     def with_debt(self, commit: Commit, group: RankGroup) -> Advance:
-        """Mark an advance as unaudited if several machines have computed it.
+        """Mark an advance as unaudited if other seats can repeat it.
 
-        A lone machine has first repeated the last commit of any others.
+        A lone machine has first repeated the last commit of any others. Its own work needs another
+        machine only if that was contradicted, or done during the search for a faulty one.
         """
-        if not (commit.is_step or commit.advance.milestone is not None):
+        job, audit = self._job, self._audit
+        if not (commit.is_step or commit.is_work or commit.advance.milestone is not None):
             return commit.advance
-        self._authors, audit = seats_of(group.counts), self._job.entry.audit
-        return replace(commit.advance, audit=replace(audit, is_owed=len(self._authors) > 1))
+        self._authors, self._dissent, self._passed = seats_of(group.counts), Dissent(), set()
+        is_alone, self._has_tried = len(self._authors) == 1, False
+        author = min(self._authors) if is_alone and not job.context.is_private else ""
+        is_suspect = job.is_on_trial or (audit.is_owed and audit.author == author)
+        is_owed = not is_alone or bool(author and is_suspect)
+        return replace(commit.advance, audit=replace(audit, is_owed=is_owed, author=author))
 
     def is_due_after(self, commit: Commit, group: RankGroup) -> bool:
         """Tell whether a hundredth step is unaudited, and new ranks would lose no work."""
-        job, now = self._job, clock.now()
-        self._since = min(self._since, now)
+        job, is_alone = self._job, len(group.counts) == 1
+        self._times.note_commit()
         loses_nothing = commit.advance.vectors if job.procedure.loads_vectors else commit.is_step
-        last, step = max(job.entry.audit.step, self._tried_step), job.step + commit.is_step
-        if not (loses_nothing and last // STEPS_PER_AUDIT < step // STEPS_PER_AUDIT):
+        if not loses_nothing or (is_alone and not (self._can_repeat_alone or self._audit.is_owed)):
             return False
-        is_alone = len(group.counts) == 1
-        if is_alone and not self._can_repeat_alone:
-            return False
-        if self._spent_s - _TIME_SHARE * (now - self._since) > _FREE_S * (not is_alone):
-            return False
-        self._due_since = min(self._due_since, now)
-        is_overdue = now - self._due_since >= _MOST_SILENCES * group.silence_s
-        return is_overdue or now - self._disturbed_at >= group.silence_s
+        step = job.step + commit.is_step
+        return self._times.is_due(self._audit.step, step, is_alone, group.silence_s)
 
     def begin(self, group: RankGroup, is_last: bool = False) -> bool:
         """Ask for ranks in other seats, unless there is nothing for them to repeat."""
-        authors, self._due_since = self._authors or seats_of(group.counts), math.inf
-        if not (self._needs_other_seats and len(authors) > 1):
+        job, author = self._job, self._audit.author
+        authors = {author: 1} if author else self._authors or seats_of(group.counts)
+        can_move = (
+            job.has_other_machines or author not in group.names if author else len(authors) > 1
+        )
+        if not (self.is_owed and self._audit.is_owed and can_move and self._proofs):
             return False
-        self._tried_step = self._job.step
-        self._job.former_seats, self._is_last, self._began_at = authors, is_last, clock.now()
+        job.former_seats, self._is_last = authors, is_last
+        self._dissent.drop_repetitions()
+        self._start(group)
         return True
+
+    async def begin_before_new_plan(self, group: RankGroup) -> bool:
+        """Like `begin`, but if other seats cannot pay the debt, end it here."""
+        if not self._has_tried and self.begin(group):
+            return True
+        await self.settle_in_place(group)
+        return False
 
     async def end(self, group: RankGroup) -> Reason:
         """Begin the last audit of a run that has reached its goal, or make it in these seats."""
         job = self._job
+        if job.goal.repair_only:
+            return Reason.DONE
+        if self._audit.is_owed and self._auditor.proof_plan != job.load.plan_hash:
+            await self._store(replace(self._audit, plan=job.entry.spec.plan))
+            raise OtherPlanNeeded(self._auditor.proof_plan)
         if self.begin(group, is_last=True):
             if job.procedure.proves_a_sample and len(group.placed.stops) > 1:
-                self._sample = await self._rehearsed(group, "their rehearsals differ")
+                await self._open_inquiry(group, "their rehearsals differed twice")
             return Reason.OTHER_SEATS
-        if not job.goal.repair_only:
-            await self.repeat_in_place(group, is_last=True)
+        await self.repeat_in_place(group, is_last=True)
+        await self.settle_in_place(group)
         return Reason.DONE
+
+    async def pay_for_plan(self, group: RankGroup) -> bool:
+        """Make the audit that a replaced plan still owes. Return False if it needs other seats."""
+        job = self._job
+        await self._repeat_deferred(group, changes_plan=bool(self._audit.plan))
+        if not self._audit.plan or job.goal.repair_only:
+            return True
+        if self._audit.is_owed:
+            self._require_plan(self._auditor.proof_plan)
+            if not job.former_seats and self.begin(group):
+                return False
+            if job.former_seats and not await self._compare(group):
+                return False
+            self._finish(group)
+            await self.settle_in_place(group)
+        await self._store(replace(self._audit, plan=""))
+        return True
+
+    async def settle_in_place(self, group: RankGroup) -> None:
+        """End a debt that no other seats can pay. A lone machine can repeat the work of others."""
+        if not self._audit.is_owed:
+            return
+        if len(group.counts) > 1 or self._audit.author in group.names or not self._proofs:
+            await self.waive("no machine could be given another's work to repeat")
+        else:
+            for ask in self._proofs:
+                await self._require(group, ask)
+            await self._job.write(lambda run, events: run.pass_audit(False, events))
 
     async def repeat_in_place(self, group: RankGroup, is_last: bool = False) -> bool:
         """Repeat the deferred steps. A lone machine also repeats its last audited one, or first.
 
         That shows a defect which has begun since. Tell whether the ranks have lost what they held.
         """
-        job, began_at, has_deferred = self._job, clock.now(), bool(self._job.entry.audit.deferred)
+        job, has_deferred = self._job, bool(self._audit.deferred)
+        can_afford = not is_last or self._has_paid_alone or bool(self._differed)
+        repeats_own = can_afford and self._can_repeat_alone and not self._audit.is_owed
+        if has_deferred or repeats_own:
+            self._start(group)
         await self._repeat_deferred(group)
-        was_alone, can_afford = not job.entry.audit.is_owed, not is_last or self._has_paid_alone
-        repeats_own = was_alone and self._can_repeat_alone and bool(can_afford or self._differed)
         if repeats_own:
             snapshot = self._audited_snapshot
             earlier = (snapshot and await self._entry_at(snapshot)) or self._first
-            if earlier and (ask := self._repetition_of(earlier)):
-                await self._require(group, ask, _blamed(sorted(group.names)))
-                if not self._first and (last := self._repetition_of(job.entry)):
-                    await self._require(group, last)  # Another machine may have computed it.
+            if earlier and (asks := self._proofs_of(self._auditor_at(earlier))):
+                await self._require(group, asks[0], _blamed(sorted(group.names)))
+                if not self._first and self._proofs:  # Another machine may have computed it.
+                    await self._require(group, self._proofs[0])
                 await job.write(lambda run, events: run.pass_audit(not is_last, events))
-        self._tried_step, self._differed = job.step, ""
-        self._spent_s += clock.now() - began_at
+        self._times.stop()
+        self._times.tried_step, self._differed, self._leavers = job.step, "", 0
         return has_deferred or repeats_own
 
     async def carry_out(self, group: RankGroup) -> Reason | None:
         """Have tested machines repeat the work. Return None if their ranks go on with the run."""
-        job, sample, self._sample = self._job, self._sample, None
+        job = self._job
+        self._times.start()
         await self._repeat_deferred(group)
-        if has_moved(job.former_seats, seats_of(group.counts)) and (ask := self._repetition):
-            if sample and (pairs := await self._differing(sample, group)):
-                return await self._after_differing_sample(group, sample, pairs)
-            if finding := await self._contradiction(group, ask):
-                return await self._begin_inquiry(group, finding)
-            await job.write(lambda run, events: run.pass_audit(not self._is_last, events))
-        launches = 2 if job.home or group.placed.shares else 1  # They go back to their own seats.
-        self._spent_s += launches * max(0.0, clock.now() - self._began_at)
-        job.former_seats, self._authors, self._differed = {}, seats_of(group.counts), ""
-        if self._is_last:
+        if not await self._compare(group):
+            return Reason.OTHER_SEATS
+        goes_back = bool(job.home or group.placed.shares) and not self._dissent.awaits_other_seats
+        is_last = self._finish(group, launches=1 + goes_back)
+        if is_last:
+            await self.settle_in_place(group)
             return Reason.DONE
-        return Reason.OTHER_SEATS if launches > 1 else None
+        return Reason.OTHER_SEATS if goes_back else None
+
+    async def go_on_with_inquiry(self, group: RankGroup) -> bool:
+        """Name the faulty machine after a failed audit. Return True if that needs other seats."""
+        return bool(self._inquiry and self._audit.doubt) and not await self._inquire(group)
+
+    async def waive(self, reason: str) -> None:
+        """End all debts by a notice that names the steps, since nothing can repeat them."""
+        await self._job.write(lambda run, events: run.waive_audit(reason, events))
+        self._job.former_seats, self._inquiry = {}, None
 
     def leavers(self, group: RankGroup) -> set[str]:
         """Name the last commit's machines that are gone, so that no audit can test their work.
@@ -213,12 +341,13 @@ class Audits:
         job = self._job
         spares = {machine.name for machine in job.tested_spares} & group.names
         gone, successors = self._authors.keys() - group.names, spares - self._authors.keys()
-        is_untested = job.entry.audit.is_owed and len(gone) > len(successors)
-        return gone if is_untested and not job.former_seats else set()
+        can_wait = bool(job.entry.manifest) and len(gone) <= len(successors)
+        return gone if self._audit.is_owed and not (can_wait or job.former_seats) else set()
 
     async def repeat_for_leavers(self, group: RankGroup) -> None:
-        if ask := self._needs_other_seats and self.leavers(group) and self._repetition:
-            await self._require(group, ask)
+        if self.is_owed and self.leavers(group) and (asks := self._proofs):
+            for ask in asks:
+                await self._require(group, ask)
             self.note_repeated(group)
 
     def note_tested(self, group: RankGroup) -> None:
@@ -228,15 +357,19 @@ class Audits:
         if not self._authors or self.leavers(group):
             self._authors = seats_of(group.counts)
 
-    async def conclude_inquiry(self, group: RankGroup) -> None:
-        """Name the machine that is in each pair of differing rehearsals, after a failed audit."""
-        if inquiry := self._inquiry:
-            await self._accuse(inquiry.finding, await self._differing(inquiry, group))
+    async def give_up_plan(self, plan_hash: str, reason: str) -> None:
+        """Do without the repetitions that need an earlier plan, which is lost or does not fit."""
+        if self._audit.plan:
+            return await self.waive(reason)
+        for snapshot in self._audit.deferred:
+            earlier = await self._entry_at(snapshot)
+            if earlier and self._auditor_at(earlier).proof_plan == plan_hash:
+                await self._clear(snapshot, f"step {earlier.steps.length}", reason)
+        return None
 
     @property
-    def _needs_other_seats(self) -> bool:
-        job = self._job
-        return job.entry.audit.is_owed and not job.goal.repair_only and self._repetition is not None
+    def _audit(self) -> Audit:
+        return self._job.entry.audit
 
     @property
     def _can_repeat_alone(self) -> bool:
@@ -247,8 +380,7 @@ class Audits:
     @property
     def _audited_snapshot(self) -> str:
         """Name the last audit's snapshot, unless another plan has computed its step."""
-        audit = self._job.entry.audit
-        return audit.snapshot if audit.step > self._job.procedure.replanned_at else ""
+        return self._audit.snapshot if self._audit.step > self._job.procedure.replanned_at else ""
 
     @property
     def _has_paid_alone(self) -> bool:
@@ -256,114 +388,191 @@ class Audits:
 
         A hundred steps pay for two, so one may follow an audit on the way.
         """
-        audit = self._job.entry.audit
-        return audit.is_interim or _TIME_SHARE * (self._job.step - audit.step) >= 1
+        return self._audit.is_interim or TIME_SHARE * (self._job.step - self._audit.step) >= 1
 
     @property
     def _is_owed_alone(self) -> bool:
-        is_possible = self._audited_snapshot and self._can_repeat_alone
-        return bool(is_possible and not self._job.entry.audit.is_owed and self._has_paid_alone)
+        return bool(self._audited_snapshot and self._can_repeat_alone and self._has_paid_alone)
 
     @property
-    def _repetition(self) -> Ask | None:
-        return _proof_of(self._job.procedure, self._job.load)
+    def _auditor(self) -> Procedure:
+        return self._auditor_at(self._job.entry)
 
-    def _repetition_of(self, earlier: RunEntry) -> Ask | None:
+    @property
+    def _proofs(self) -> list[Ask]:
+        return self._proofs_of(self._auditor)
+
+    def _auditor_at(self, entry: RunEntry) -> Procedure:
+        """Make the procedure that repeats an entry's last commit, by the plan that computed it."""
         procedure = copy(self._job.procedure)
-        procedure.entry = replace(earlier, audit=replace(earlier.audit, is_owed=True))
-        return _proof_of(procedure, self._job.load)
+        procedure.entry = as_computed(replace(entry, audit=replace(entry.audit, is_owed=True)))
+        procedure.replanned_at = max(0, min(procedure.replanned_at, entry.steps.length - 1))
+        return procedure
+
+    def _proofs_of(self, procedure: Procedure) -> list[Ask]:
+        load = self._job.load
+        ask = procedure.proof(load.plan) if procedure.proof_plan == load.plan_hash else None
+        return [ask, *procedure.further_proofs(load.plan)] if ask and ask.digests else []
+
+    def _require_plan(self, plan_hash: str) -> None:
+        if plan_hash != self._job.load.plan_hash:
+            raise OtherPlanNeeded(plan_hash)
+
+    def _start(self, group: RankGroup) -> None:
+        """Clients hear of an audit only if they would notice the wait."""
+        self._times.start()
+        if group.is_worth_saving(group.worked_s):
+            self._job.publish(Notice("audit", self.description, self._job.step, time.time()))
+
+    def _finish(self, group: RankGroup, launches: int = 1) -> bool:
+        """Forget the audit that has been made, and tell whether it was the last."""
+        job, is_last, self._is_last = self._job, self._is_last, False
+        self._times.stop(launches)
+        self._has_tried = True
+        self._times.tried_step, self._differed, self._leavers = job.step, "", 0
+        job.former_seats, self._authors, self._inquiry = {}, seats_of(group.counts), None
+        return is_last
+
+    async def _compare(self, group: RankGroup) -> bool:
+        """Pass the audit if these seats reproduce the work. Return False if it needs further ones.
+
+        Machines that have not moved show nothing, and leave the debt as it is.
+        """
+        job, author, seats = self._job, self._audit.author, seats_of(group.counts)
+        if author in group.names and len(seats) == 1:
+            self._require_no_dissent()
+        is_audit = has_moved(job.former_seats, seats) and not self._dissent.awaits_other_seats
+        if not (is_audit and (asks := self._proofs)):
+            return True
+        for ask in asks:
+            if ask.subject not in self._passed and (finding := await self._differs(group, ask)):
+                if not await self._open_inquiry(group, finding):
+                    raise AuditError(self._audit.doubt)
+                job.former_seats = seats
+                return False
+            self._passed.add(ask.subject)
+        if self._inquiry and not await self._inquire(group):
+            return False
+        if self._audit.is_owed:
+            self.note_repeated(group)
+            self._dissent.dissenters.clear()
+            await job.write(lambda run, events: run.pass_audit(not self._is_last, events))
+        return True
+
+    def _require_no_dissent(self) -> None:
+        """End the job if one machine's word stands against another's."""
+        author = self._audit.author
+        others = sorted(
+            {each.name for each in self._dissent.dissenters if not each.lost} - {author}
+        )
+        if others:
+            raise AuditError(
+                f"{listing(others)} did not reproduce what {author} has computed, and no other "
+                "machine can tell which is right. Add one, or drain the faulty one, and resume"
+            )
+
+    async def _open_inquiry(self, group: RankGroup, finding: str) -> bool:
+        """Make the first of two rehearsals, if the run has any."""
+        job, self._inquiry = self._job, None
+        order = job.rehearsal_within(math.inf)
+        if order and len(group.counts) > 1 and job.load.plan_hash == job.entry.spec.plan:
+            self._inquiry = Inquiry(finding, job.load.plan_hash, order.params)
+            await self._inquiry.rehearse(group)
+        return self._inquiry is not None
+
+    async def _inquire(self, group: RankGroup) -> bool:
+        """Compare a rehearsal with that of the last seats. Return False if it needs further ones.
+
+        Without a doubt, one difference may have been a passing error.
+        """
+        inquiry, doubt = self._inquiry, self._audit.doubt
+        assert inquiry
+        comparison = await inquiry.compare(group)
+        if comparison is Comparison.DIFFERENT:
+            if doubt or inquiry.differences > 1:
+                culprit = inquiry.suspects[0] if len(inquiry.suspects) == 1 else ""
+                await self.doubt(inquiry.finding, _blamed(inquiry.suspects), culprit)
+            await inquiry.rehearse(group)
+        elif comparison is Comparison.SAME or inquiry.is_hopeless:
+            if doubt:
+                raise AuditError(doubt)
+            if comparison is Comparison.NOT_COMPARABLE:
+                await self.waive("only a trial stage was repeated, as no two seatings were alike")
+            return True
+        self._job.former_seats = seats_of(group.counts)
+        return False
+
+    async def _defer(self) -> None:
+        job, self._leavers = self._job, max(self._leavers, len(self._audit.deferred)) + 1
+        if self._leavers <= _MOST_DEFERRED:
+            await job.write(lambda run, events: run.defer_audit(events))
+        elif self._leavers == _MOST_DEFERRED + 1:
+            job.announce(
+                "unaudited",
+                f"from step {job.step} until the next audit, the steps of machines that leave are "
+                f"not repeated, since {_MOST_DEFERRED} have left already",
+            )
 
     async def _entry_at(self, snapshot: str) -> RunEntry | None:
         with suppress(DamagedError):  # No step needs it, and `verify` names it.
             return await self._job.read(partial(entry_at, snapshot=snapshot))
         return None
 
-    async def _repeat_deferred(self, group: RankGroup) -> None:
-        if not (deferred := self._job.entry.audit.deferred):
-            return
-        for snapshot in deferred:
-            earlier = await self._entry_at(snapshot)
-            if earlier and (ask := self._repetition_of(earlier)):
-                blame = f"A machine that left after step {earlier.steps.length} computed wrongly"
+    async def _repeat_deferred(self, group: RankGroup, changes_plan: bool = True) -> None:
+        """Each is cleared by itself, so that no loss has it repeated again."""
+        for snapshot in self._audit.deferred:
+            if not (earlier := await self._entry_at(snapshot)):
+                work = f"one of the steps {self._audit.step + 1} to {self._job.step}"
+                await self._clear(snapshot, work, "its snapshot is damaged")
+                continue
+            auditor, step = self._auditor_at(earlier), earlier.steps.length
+            if changes_plan:
+                self._require_plan(auditor.proof_plan)
+            for ask in self._proofs_of(auditor):
+                blame = f"A machine that left after step {step} computed wrongly"
                 await self._require(group, ask, f"{blame}, or one of the present ones does")
-        await self._job.write(lambda run, events: run.clear_deferred(events))
+            if auditor.proof_plan == self._job.load.plan_hash:
+                await self._clear(snapshot)
+
+    async def _clear(self, snapshot: str, skipped: str = "", reason: str = "") -> None:
+        message = f"{skipped}, after which a machine left, is not audited: {reason}"
+        told = [StoredEvent("unaudited", message)] if skipped else []
+        await self._job.write(lambda run, events: run.clear_deferred(snapshot, [*events, *told]))
 
     async def _require(self, group: RankGroup, ask: Ask, blame: str = "") -> None:
-        if await self._contradiction(group, ask, blame):
-            raise AuditError(self._job.entry.audit.doubt)
+        if await self._differs(group, ask, blame):
+            raise AuditError(self._audit.doubt)
 
-    async def _contradiction(self, group: RankGroup, ask: Ask, blame: str = "") -> str:
+    async def _differs(self, group: RankGroup, ask: Ask, blame: str = "") -> str:
         """Repeat the work. If it differs a second time, record the doubt and say what differs."""
+        job, author = self._job, self._audit.author
         try:
-            await self._job.reproduce(group, ask)
+            await job.reproduce(group, ask)
         except DigestMismatchError as error:
-            if self._differed != ask.subject or group.newcomers:
-                self._differed = "" if group.newcomers else ask.subject
+            is_disputed = bool(author and job.has_other_machines and self.shunned)
+            is_tested = not (group.newcomers or job.untested_in(group) or is_disputed)
+            if self._differed != ask.subject or not is_tested:
+                self._differed = ask.subject if is_tested else ""
                 raise  # The repetition may be what is wrong.
-            blame = blame or _blamed(sorted(self._authors.keys() | group.names))
-            await self._doubt(error.finding, blame)
+            await self._store_doubt(
+                error.finding, blame or _blamed(sorted(self._authors.keys() | group.names))
+            )
             return error.finding
         if self._differed == ask.subject:
             self._differed = ""
         return ""
 
-    async def _begin_inquiry(self, group: RankGroup, finding: str) -> Reason:
-        """Look for the faulty machine, by a rehearsal in these seats and then in others."""
-        self._inquiry = await self._rehearsed(group, finding)
-        if not self._inquiry:
-            raise AuditError(self._job.entry.audit.doubt)
-        self._job.former_seats = seats_of(group.counts)
-        return Reason.OTHER_SEATS
-
-    async def _after_differing_sample(
-        self, group: RankGroup, sample: _Inquiry, pairs: list[set[str]]
-    ) -> Reason:
-        """Rehearse in two seatings once more, since one error may have been a passing one."""
-        if sample.is_second:
-            await self._accuse(sample.finding, pairs)
-        again = await self._rehearsed(group, sample.finding)
-        self._sample = again and again._replace(is_second=True)
-        self._job.former_seats = seats_of(group.counts)
-        return Reason.OTHER_SEATS
-
-    async def _rehearsed(self, group: RankGroup, finding: str) -> _Inquiry | None:
-        if not ((order := self._job.rehearsal_within(math.inf)) and group.is_idle):
-            return None
-        rehearsal = await KnownRehearsal.made_by(group, self._job.load.plan_hash, order.params)
-        return _Inquiry(finding, rehearsal, [*map(group.name_of, range(group.ranks))])
-
-    async def _differing(self, inquiry: _Inquiry, group: RankGroup) -> list[set[str]]:
-        """Repeat a rehearsal, and name the two machines of each rank whose hashes differ."""
-        earlier = inquiry.rehearsal
-        if not (earlier.fits(group, self._job.load.plan_hash) and group.is_idle):
-            return []
-        later = await group.rehearse(list(group.counts), earlier.params)
-        differing = (rank for rank in later if later[rank] != earlier.by_rank[rank])
-        return [{inquiry.name_of_rank[rank], group.name_of(rank)} for rank in differing]
-
-    async def _accuse(self, finding: str, pairs: list[set[str]]) -> NoReturn:
-        common = set.intersection(*pairs) if pairs else set()
-        suspects = sorted(common or set().union(*pairs))
-        if suspects:
-            await self._doubt(finding, _blamed(suspects))
-        raise AuditError(self._job.entry.audit.doubt, suspects[0] if len(suspects) == 1 else "")
-
-    async def _doubt(self, finding: str, blame: str) -> None:
-        job, audit = self._job, self._job.entry.audit
-        first, work = audit.step + 1, "The stored state is"
-        if job.step:
-            work = f"Steps {first} to {job.step} are" if first < job.step else f"Step {job.step} is"
+    async def _store_doubt(self, finding: str, blame: str) -> None:
+        work = self._audit.open_work(self._job.step).capitalize()
         message = (
             f"work that was repeated came out otherwise: {finding}. {work} in doubt. "
             f"{blame}. {self.way_back}"
         )
-        advance = Advance(audit=replace(audit, doubt=message))
-        await job.write(lambda run, events: run.commit(advance, None, events))
+        await self._store(replace(self._audit, doubt=message))
 
-
-def _proof_of(procedure: Procedure, load: Load) -> Ask | None:
-    ask = procedure.proof(load.plan) if procedure.proof_plan == load.plan_hash else None
-    return ask if ask and ask.digests else None
+    async def _store(self, audit: Audit) -> None:
+        if audit != self._audit:
+            await self._job.write(lambda run, events: run.note_audit(audit, events))
 
 
 def _blamed(suspects: list[str]) -> str:

@@ -3,14 +3,14 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.cluster.coordinator.audits import Audits
+from qshard.cluster.coordinator.audits import Audits, OtherPlanNeeded
 from qshard.cluster.coordinator.checkpoints import Checkpoints, has_files_from_before_a_loss
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.homes import Safety
@@ -23,7 +23,8 @@ from qshard.cluster.coordinator.targets import Targets
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind
-from qshard.procedures.procedure import Ask, AwaitClient, Commit, Read, next_action
+from qshard.errors import RefusedError
+from qshard.procedures.procedure import Ask, AwaitClient, Commit, Doubt, Overrule, Read, next_action
 from qshard.rank.requests import Evaluate, Operate, Prepare, Request, Step, points_of, saving_as
 from qshard.storage.advance import Advance
 from qshard.storage.history import StepRecord
@@ -81,6 +82,8 @@ class DurableJob(RunJob):
         self._next_rehearsal_at = -math.inf
         self.checkpoints, self._audits = Checkpoints(self), Audits(self)
         self._detour: _Detour | None = None
+        self._refused_plan = ""
+        """An earlier one. Machines may just have been missing, so it gets a second try."""
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
         self._targets = Targets(self)
@@ -97,6 +100,18 @@ class DurableJob(RunJob):
     def way_back(self) -> str:
         is_possible = self.entry.audit.snapshot and self.entry.audit.step < self.step
         return f". If the stored steps are wrong, {self._audits.way_back}" if is_possible else ""
+
+    @property
+    def shunned(self) -> set[str]:
+        return self._audits.shunned
+
+    @property
+    def needs_equal_shares(self) -> bool:
+        return self._audits.needs_equal_shares
+
+    @property
+    def audit_under_way(self) -> str:
+        return self._audits.description
 
     @property
     def needs_ranks(self) -> bool:
@@ -132,6 +147,7 @@ class DurableJob(RunJob):
     def failed(self, cause: orders.Cause, message: str) -> None:
         super().failed(cause, message)
         self.checkpoints.note_failure(cause)
+        self._audits.note_failure(cause)
 
     def go_without_saves(self, lost_s: float) -> bool:
         procedure, goal = self.procedure, self.goal
@@ -165,21 +181,46 @@ class DurableJob(RunJob):
         if self._unread and not await self._targets.are_intact():
             self._unread, self._may_be_intact = "", False  # Its own files may be intact.
         if needs_ranks := await super().prepare():
-            self._audits.require_no_doubt()
+            await self._audits.require_no_doubt()
         await self._targets.find(needs_ranks, self._are_targets_unread)
         self._are_targets_unread = False
         if self._detour:
             self.load = self._detour.load
         return needs_ranks
 
+    async def do_without_plan(self, refusal: RefusedError) -> bool:
+        if not (self._detour and not self._detour.nodes):
+            return False
+        if (plan_hash := self._detour.load.plan_hash) == self._refused_plan:
+            reason = f"the earlier plan that could repeat it was {refusal}"
+            await self._audits.give_up_plan(plan_hash, reason)
+        self._refused_plan = plan_hash
+        self._end_detour()
+        return True
+
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
+        try:
+            return await self._work(group, reason_to_leave)
+        except OtherPlanNeeded as needed:
+            await self._go_back_to(needed.plan_hash, group)
+            return Reason.NEW_PLAN
+        except Failure as failure:
+            await self._audits.weigh(failure, group)
+            raise
+
+    def untested_in(self, group: RankGroup) -> set[str]:
+        """Find the instances that have not yet reproduced a commit of this job."""
+        return {machine.hello.instance for machine in _first_machines(group)} - self._proven
+
+    async def _work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         self._begun, group.doubted, audits = deque(), self._doubted, self._audits
         started = self._next_save_at = clock.now()
         self.checkpoints.begin_anew()
         await self._targets.bring(group.seats)
-        await audits.conclude_inquiry(group)
-        if not await self._prove(group):
-            return Reason.NEW_PLAN
+        if await audits.go_on_with_inquiry(group):
+            return Reason.OTHER_SEATS
+        if before_work := await self._prove(group):
+            return before_work
         if self.former_seats and (after_audit := await audits.carry_out(group)):
             return after_audit
         self.result = None
@@ -205,6 +246,15 @@ class DurableJob(RunJob):
                     if self.has_client:
                         self.add_to_result(reports, clock.now() - started)
                     is_timed = not action.is_interlude
+                case Overrule():
+                    audits.require_witness(group, action.result)
+                case Doubt():
+                    await audits.doubt(action.finding, "An earlier machine computed wrongly")
+                case Commit() if action.follows_an_audit and self.entry.audit.is_owed:
+                    await self._drain(group)
+                    if await audits.begin_before_new_plan(group):
+                        return Reason.OTHER_SEATS
+                    actions, reply = self.procedure.actions(group.placed.stops), None
                 case Commit():
                     if is_timed:
                         reason, is_timed = reason_to_leave(), False
@@ -399,42 +449,58 @@ class DurableJob(RunJob):
         self._rehearsal = await KnownRehearsal.made_by(group, self.load.plan_hash, params)
         self._next_rehearsal_at = clock.now() + _WORK_PER_REHEARSAL * (clock.now() - began_at)
 
-    async def _prove(self, group: RankGroup) -> bool:
+    async def _prove(self, group: RankGroup) -> Reason | None:
         """Have the machines that are new to the job, or remain of more, reproduce a commit.
 
-        Return False if the ranks must first be started again, with another plan.
+        Then make any audit that an earlier plan owes. Say why if the ranks must first start again.
         """
         instances = {machine.hello.instance for machine in _first_machines(group)}
-        plan_hash, detour, departed = self.procedure.proof_plan, self._detour, set[str]()
+        plan_hash, detour, departed = self._audits.prover.proof_plan, self._detour, set[str]()
         if plan_hash == self.load.plan_hash:
-            if (new := instances - self._proven) and (ask := self._proof_for(new, group)):
-                await self._test_new_machines(group, ask)
+            if (new := instances - self._proven) and (asks := self._proofs_for(new, group)):
+                await self._test_new_machines(group, asks)
             else:
                 await self._audits.repeat_for_leavers(group)
             self._audits.note_tested(group)
             departed = instances - {machine.hello.instance for machine in _first_machines(group)}
             self._proven |= instances - departed  # Their successors may have done all the work.
+        if (detour or self.entry.audit.plan) and not await self._audits.pay_for_plan(group):
+            return Reason.OTHER_SEATS
         if detour:
             self._detoured |= detour.nodes - departed
-            self._detour, self.most_wanted = None, detour.most_wanted
-            return False
+            self._end_detour()
+            return Reason.NEW_PLAN
         leavers = self._audits.leavers(group)
         if ((instances - self._proven) | leavers) - self._detoured:
-            try:
-                load = orders.Load(plan_hash, await self.read(lambda run: run.blob(plan_hash)))
-            except DamagedError as error:
-                self._detoured |= instances | leavers
-                self.announce("damaged", f"{error}. No step needs it, but it was to test machines")
-            else:
-                ranks = max(group.ranks, self.options.min_ranks)
-                self._detour = _Detour(load, ranks, instances | leavers, self.most_wanted)
-                self.has_new_plan |= bool(leavers)  # That they have left was just announced.
-        return not self._detour
+            await self._go_back_to(plan_hash, group, instances | leavers)
+            self.has_new_plan &= bool(leavers)  # That they have left was just announced.
+        return Reason.NEW_PLAN if self._detour else None
 
-    def _proof_for(self, instances: set[str], group: RankGroup) -> Ask | None:
-        """Choose their proof. The job does without a doubted machine that no proof can clear."""
-        ask, doubted = self.procedure.proof(self.load.plan), instances & self._doubted
-        if doubted and (not ask or self.procedure.proves_a_sample):
+    async def _go_back_to(
+        self, plan_hash: str, group: RankGroup, nodes: Set[str] = frozenset()
+    ) -> None:
+        """Have the next ranks load an earlier plan: to test these `nodes`, or else for an audit."""
+        self._end_detour()
+        try:
+            load = orders.Load(plan_hash, await self.read(lambda run: run.blob(plan_hash)))
+        except DamagedError as error:
+            self._detoured |= nodes
+            self.announce("damaged", f"{error}. No step needs it, but it was to test machines")
+            if not nodes:
+                await self._audits.give_up_plan(plan_hash, "the plan that could repeat it is lost")
+        else:
+            ranks = max(group.ranks, self.options.min_ranks)
+            self._detour, self.has_new_plan = _Detour(load, ranks, {*nodes}, self.most_wanted), True
+
+    def _end_detour(self) -> None:
+        if self._detour:
+            self.most_wanted, self._detour = self._detour.most_wanted, None
+
+    def _proofs_for(self, instances: set[str], group: RankGroup) -> list[Ask]:
+        """Choose their proofs. The job does without a doubted machine that no proof can clear."""
+        prover, doubted = self._audits.prover, instances & self._doubted
+        ask = prover.proof(self.load.plan)
+        if doubted and (not ask or prover.proves_a_sample):
             names = tuple(each.name for each in group.counts if each.hello.instance in doubted)
             raise Failure(
                 "limit",
@@ -442,18 +508,21 @@ class DurableJob(RunJob):
                 "ranks it took. One has a faulty CPU, and the run has stored nothing to tell which",
                 names,
             )
-        return ask
+        further = [] if self._audits.is_alone(group) else prover.further_proofs(self.load.plan)
+        return [ask, *further] if ask else []
 
-    async def _test_new_machines(self, group: RankGroup, proof: Ask) -> None:
-        """Have them repeat a trusted rehearsal. Failing that, all ranks compute the proof."""
+    async def _test_new_machines(self, group: RankGroup, proofs: list[Ask]) -> None:
+        """Have them repeat a trusted rehearsal. Failing that, all ranks compute the proofs."""
         plan_hash, machines, rehearsal = self.load.plan_hash, list(group.counts), None
         new = [machine for machine in machines if machine.hello.instance not in self._proven]
         saving_s = self._last_phase_seconds.get("exchange", 0.0)
-        if group.is_worth_saving(saving_s) and isinstance(proof.request, Prepare):
+        request, is_present = proofs[0].request, not self.entry.audit.plan
+        if group.is_worth_saving(saving_s) and isinstance(request, Prepare) and is_present:
             if self._rehearsal and await self._rehearsal.is_repeated_by(new, group, plan_hash):
                 return
-            rehearsal = await KnownRehearsal.made_by(group, plan_hash, proof.request.params)
-        await self.reproduce(group, proof)
+            rehearsal = await KnownRehearsal.made_by(group, plan_hash, request.params)
+        for proof in proofs:
+            await self.reproduce(group, proof)
         self._audits.note_repeated(group)
         if rehearsal and machines == list(group.counts):
             self._rehearsal = rehearsal
@@ -468,12 +537,13 @@ class DurableJob(RunJob):
             verdicts, group.newcomers = group.newcomers, {}
             untested = {new for new, verdict in verdicts.items() if not (verdict and await verdict)}
             instances = {machine.hello.instance for machine in untested}
-            if untested and (ask := self._proof_for(instances, group)):
+            if untested and (asks := self._proofs_for(instances, group)):
                 is_in_the_way = self._begun or self.procedure.loads_vectors
                 if is_in_the_way or self.procedure.proof_plan != self.load.plan_hash:
                     raise RestartOnOtherRanks
                 worked_s = group.worked_s
-                await self.reproduce(group, ask)
+                for ask in asks:
+                    await self.reproduce(group, ask)
                 self._audits.note_repeated(group)
                 group.worked_s = group.last_request_s = worked_s
                 if not untested <= group.counts.keys():  # One has left again.

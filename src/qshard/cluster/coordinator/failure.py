@@ -37,14 +37,15 @@ class LocatedFailure(Failure):
 class DigestMismatchError(Failure):
     """A state was computed again and came out otherwise. The `finding` has both digests."""
 
+    causes = "A CPU is faulty, or the software has changed and the run needs resume --replan"
+
     def __init__(self, finding: str) -> None:
-        causes = "A CPU is faulty, or the software has changed and the run needs resume --replan"
-        super().__init__("corruption", f"{finding}. {causes}")
+        super().__init__("corruption", f"{finding}. {self.causes}")
         self.finding = finding
 
 
 class AuditError(QshardError):
-    """Committed work is in doubt. `culprit` names the faulty machine, if that was found."""
+    """Committed work is contradicted. `culprit` names the faulty machine, if that was found."""
 
     def __init__(self, message: str, culprit: str = "") -> None:
         super().__init__(message)

@@ -2,6 +2,7 @@
 
 A failure shows only that one of its machines is faulty, and success clears them all. So a machine
 is blamed only for a failure beside cleared ones, and only once the job has gone well without it.
+A machine that succeeds alone may only be agreeing with itself, so it is no witness against others.
 """
 
 from collections import Counter
@@ -19,6 +20,10 @@ class FaultSearch:
         self._failed = [frozenset(group)]
         self._passes: Counter[str] = Counter()
         """For each machine, the successes since a failure that it may have caused."""
+        self._witnesses: set[str] = set()
+        """Those that have succeeded together with another machine."""
+        self._unproved: set[str] = set()
+        """The machines beside a suspect in the last failure, if they are no witnesses."""
         self._accused: set[str] = set()
         self._suspects: list[str] = []
         self._turns_left = 0
@@ -35,7 +40,14 @@ class FaultSearch:
         """From the most machines to none. Each failure in a row halves the suspects on trial."""
         suspects = self._suspects
         order = [*sorted(self._accused), *suspects]
-        on_trial = max(1, len(suspects) >> max(1, self._failures_in_a_row))
+        if self._unproved:  # Only a failure of its own could tell that the suspect is to blame.
+            yield self._accused | self._unproved
+            yield {*order}
+        has_pairs_left = (
+            len(suspects) > 2 and self._failures_in_a_row < len(suspects).bit_length() + 2
+        )
+        fewest = 2 if has_pairs_left and not self._witnesses else 1
+        on_trial = max(fewest, len(suspects) >> max(1, self._failures_in_a_row))
         count = max(0, len(suspects) - on_trial)
         while count:
             yield set(order[: len(self._accused) + count])
@@ -44,15 +56,19 @@ class FaultSearch:
         for count in range(len(self._accused), -1, -1):
             yield set(order[:count])
 
-    def failed(self, group: Set[str]) -> None:
+    def failed(self, group: Set[str], is_contradiction: bool = False) -> None:
+        """Note a failure. Who contradicts a commit may be right, unless there are witnesses."""
         self._quiet, self._failures_in_a_row = 0, self._failures_in_a_row + 1
         if not (doubted := self._doubted(group)):  # One of them was cleared by chance.
             doubted, self._proof = set(group), 2 * self._proof
             self._accused.clear()
         for name in doubted:
             del self._passes[name]
+        self._witnesses -= doubted
+        self._unproved = set(group) - doubted - self._witnesses if len(doubted) == 1 else set()
+        is_fair = not self._unproved and (self._witnesses or not is_contradiction)
         # If no attempt has ever succeeded, the job itself may be at fault.
-        if len(doubted) == 1 and max(self._passes.values(), default=0) >= self._proof:
+        if len(doubted) == 1 and is_fair and max(self._passes.values(), default=0) >= self._proof:
             self._accused |= doubted
         self._failed.append(frozenset(group))
         self._rank()
@@ -60,9 +76,10 @@ class FaultSearch:
     def succeeded(self, group: Set[str]) -> bool:
         """Whether other machines are now to be left out."""
         self._passes.update(group)
+        self._witnesses.update(group if len(group) > 1 else ())
         watched = {*self._suspects, *self._accused}
         if has_changed := self._doubted(watched) != watched:
-            self._accused = self._doubted(self._accused)
+            self._accused, self._unproved = self._doubted(self._accused), set()
             self._rank()
         elif self._turns_left and group.isdisjoint(self._suspects):
             # The job had enough machines without those on trial, so others get their turn.

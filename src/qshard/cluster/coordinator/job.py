@@ -16,7 +16,7 @@ from qshard.cluster.coordinator.seating import Seating, Seats
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Event, JobState, Notice, NoticeKind, Result
 from qshard.cluster.protocol.options import JobOptions
-from qshard.errors import QshardError
+from qshard.errors import QshardError, RefusedError
 from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.queries import Query
@@ -86,6 +86,8 @@ class Job:
         """Those of a standing cluster that last had its ranks, in rank order."""
         self.former_seats: Seats = {}
         """During an audit, those that each machine must leave."""
+        self.has_other_machines = self.is_on_trial = False
+        """Whether several machines could have its ranks, and whether a faulty one is sought."""
         self.most_wanted = 0
         self.helpful_ranks = 0
         """The most ranks that the forecast has found to be of use."""
@@ -162,6 +164,21 @@ class Job:
         return ""
 
     @property
+    def shunned(self) -> set[str]:
+        """The machines that an audit would rather do without."""
+        return set()
+
+    @property
+    def needs_equal_shares(self) -> bool:
+        """Whether its placement must not depend on the machines' cores, zones or spare memory."""
+        return False
+
+    @property
+    def audit_under_way(self) -> str:
+        """Describe it, if there is one."""
+        return ""
+
+    @property
     def checkpoint(self) -> Checkpoint | None:
         return None
 
@@ -183,6 +200,10 @@ class Job:
     @property
     def is_homebound(self) -> bool:
         """Whether it would rather wait for its `home` than take other machines that are free."""
+        return False
+
+    async def do_without_plan(self, refusal: RefusedError) -> bool:
+        """Give up an earlier plan that no ranks can run, and tell whether it was only that."""
         return False
 
     def rehearsal_within(self, seconds: float) -> orders.Rehearse | None:

@@ -93,8 +93,6 @@ class JobRunner:
         """Whether the group is to be replaced before its next request."""
         self._changing_seats: Seats = {}
         """Those of ranks that were ended only for an audit. Their next start is no news."""
-        self._dissenters: dict[str, set[str]] = {}
-        """For each result that contradicts the ledger, the first machines that got it."""
         self._room_at_launch: tuple[int, int] | None = None
         """`_free_room` as the sizing saw it. None unless more room would give more ranks."""
         self._quarantined_at_launch: set[str] = set()
@@ -133,6 +131,8 @@ class JobRunner:
                 self._watch_departures(job, self.group)
                 self.group.should_restart = partial(self._should_restart, job)
                 self.group.patience = 1 << min(job.causes.count("stall"), 4)
+                job.has_other_machines = self._has_other_machines(self.group)
+                job.is_on_trial = self._health.is_searching(clock.now(), self.key)
                 reason = await job.work(self.group, partial(self._reason_to_leave, job))
                 if reason is Reason.DONE:
                     job.has_finished = True
@@ -145,10 +145,15 @@ class JobRunner:
                 await self.reservation.make_room(job)
             except RestartOnOtherRanks:
                 self.halt()
+            except RefusedError as refusal:
+                if not await job.do_without_plan(refusal):
+                    raise
             except LostTargetError:  # Its repair may need this job's room.
                 self.halt()
                 self.reservation.defer()
             except AuditError as error:
+                self._health.acquit(job.key)  # Those that contradicted the run may be right.
+                self._health.end_search(job.key)
                 if error.culprit:
                     job.announce("set_aside", self._health.miscomputed(error.culprit, clock.now()))
                 raise
@@ -206,6 +211,11 @@ class JobRunner:
         self._departures.slow |= self._stragglers.left_out
         return True
 
+    def _has_other_machines(self, group: RankGroup) -> bool:
+        return (
+            len(group.names | {each.name for each in self._sizer.usable() if each.hello.slots}) > 1
+        )
+
     def _suits(self, job: Job) -> bool:
         """Ranks that were kept may have no room reserved for a larger answer."""
         if not (self.group and self.has_usable_ranks):
@@ -218,7 +228,8 @@ class JobRunner:
         claim = self.reservation.claim
         claim.step_s = self.group.worked_s
         self._scale_up.worked(self.group.worked_s, finished=True)
-        news = self._health.succeeded(self.group.names, clock.now(), self.key)
+        agreeing, self.group.agrees_with = self.group.names | self.group.agrees_with, set()
+        news = self._health.succeeded(agreeing, clock.now(), self.key)
         for message in news or ():
             job.announce("set_aside", message)
         job.forget_old_limits(self._timeouts.set_aside_s)
@@ -534,9 +545,6 @@ class JobRunner:
         is_hopeless = job.causes.count("defect") > _MAX_DEFECTS or (
             is_stuck and job.repeats_its_failure
         )
-        if isinstance(error, DigestMismatchError) and self._is_confirmed(error, names, retries):
-            self._health.acquit(job.key)
-            raise QshardError(f"two groups of machines contradict the run: {error}{job.way_back}")
         if is_hopeless or retries - len(job.blamed) > MAX_RETRIES:
             way_back = job.way_back if isinstance(error, DigestMismatchError) else ""
             raise QshardError(
@@ -553,15 +561,14 @@ class JobRunner:
             for message in self._health.failed(error, names, clock.now(), job.key, worked_at):
                 job.announce("set_aside", message)
         fault_point("recovery", run=job.run, retries=retries)
+        if isinstance(error, DigestMismatchError) and self._health.is_searching(
+            clock.now(), job.key
+        ):
+            return 0.0  # The next attempt has other machines.
         # A full disk or a cut needs time to be mended. A dead process does not.
         slow = min(retries - job.causes.count("crash"), MAX_RETRIES)
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)
         return min(0.05 * 2.0**slow, longest_s) if cause != "crash" and slow > 1 else 0.0
-
-    def _is_confirmed(self, error: DigestMismatchError, names: set[str], retries: int) -> bool:
-        """Tell whether wholly other machines have got the same, so that none of them is faulty."""
-        self._dissenters = self._dissenters if retries > 1 else {}
-        return self._dissenters.setdefault(error.finding, names).isdisjoint(names)
 
     def _exclude_limited(self, job: Job, failure: Failure) -> bool:
         """A machine that has met a limit gets no second attempt. Others may have no such limit.

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping, Set
 
 from msgspec import Struct, field
 
-from qshard.cluster.coordinator.failure import Failure, LocatedFailure
+from qshard.cluster.coordinator.failure import DigestMismatchError, Failure, LocatedFailure
 from qshard.cluster.coordinator.fault_search import FaultSearch
 from qshard.cluster.coordinator.machine_speeds import MachineSpeeds
 
@@ -127,6 +127,10 @@ class NodeHealth:
             for back in range(len(quarantined) + 1):
                 yield {*quarantined[back:], *suspects}
 
+    def is_searching(self, now: float, job: str) -> bool:
+        """Tell whether the job is leaving machines out in turn, to find a faulty one."""
+        return self._search_of(job, now) is not None
+
     def suspects(self, now: float, job: str) -> set[str]:
         """Name the machines that the job's search has still to try."""
         return search.suspects if (search := self._search_of(job, now)) else set()
@@ -171,7 +175,9 @@ class NodeHealth:
             culprits = tuple(group)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
             is_counted = any(moment > worked_at for moment, _ in self._unexplained)
-            return [] if is_counted and failure.cause == "stall" else self._suspect(group, now, job)
+            if is_counted and failure.cause == "stall":
+                return []
+            return self._suspect(failure, group, now, job)
         if failure.cause == "resource" and len(culprits) > 1 and set(culprits) == group:
             return []
         self._struck_by |= dict.fromkeys(culprits, job)
@@ -235,6 +241,11 @@ class NodeHealth:
         for name in (accused := self._accused.pop(job, set())):
             self.lift(name)
         return bool(accused)
+
+    def end_search(self, job: str) -> None:
+        """Drop what a job's search has found, since the job's own commit was at fault."""
+        if self._search and self._search.job == job:
+            self._search = None
 
     def lift(self, name: str) -> None:
         """Clear a machine's whole record, on an operator's word that it is sound."""
@@ -300,7 +311,7 @@ class NodeHealth:
             self._search = None
         return self._search if self._search and self._search.job in (job, "") else None
 
-    def _suspect(self, group: Set[str], now: float, job: str) -> list[str]:
+    def _suspect(self, failure: Failure, group: Set[str], now: float, job: str) -> list[str]:
         if self._search and self._search.job not in (job, ""):
             self._unsearched += 1
             if self._unsearched < _CORRUPTIONS_OUT:
@@ -308,7 +319,7 @@ class NodeHealth:
             self._search.job = job  # Its owner may be waiting in the queue.
         self._suspected_at, self._unsearched = now, 0
         if self._search:
-            self._search.failed(group)
+            self._search.failed(group, isinstance(failure, DigestMismatchError))
             return []
         recent = [each for each in self._unexplained if now - each[0] < _CORRUPTION_MEMORY_S]
         self._unexplained = [*recent, (now, self._successes)]

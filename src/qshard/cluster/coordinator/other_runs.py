@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.run_job import RunContext
 from qshard.cluster.protocol import calls, records
-from qshard.errors import InputError, QshardError
+from qshard.errors import InputError
 from qshard.procedures.kinds import procedure_at
 from qshard.rank.loss_terms import StoredVector
+from qshard.storage.audit import require_undoubted
 from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.kept_states import kept_state
 from qshard.storage.ledger import DamagedError
@@ -50,8 +51,7 @@ async def as_stored(context: RunContext, vector: StoredVector) -> StoredVector:
             raise records.RunGoneError(ref, is_replaced=True)
         raise InputError(f"the run {vector.run} has replaced that state's files. Ask again")
     kept = kept_state(entry, state.content)
-    if doubt := entry.audit.doubt or (kept and kept.doubt):
-        raise QshardError(f"the run {vector.run} has no state to give, since {doubt}")
+    require_undoubted(vector.run, entry.audit.doubt or (kept.doubt if kept else ""))
     state = replace(state, phase=vector.state.phase)
     return StoredVector(vector.run, identity_of(entry.spec), state)
 

@@ -14,6 +14,7 @@ from qshard.cluster.protocol.goals import goal_for
 from qshard.errors import QshardError
 from qshard.procedures.client_steps import ClientSteps, ProposedPoint
 from qshard.progress import Progress
+from qshard.storage.audit import require_undoubted
 from qshard.storage.run import Run
 
 
@@ -25,6 +26,7 @@ async def answer_proposal(runs: LeaderRuns, call: calls.Propose, tell: Tell) -> 
             async with runs.scheduler.changing(ref.name):
                 run = await runs.open(ref, call.creation)
                 ref, job = calls.RunRef(ref.name, run.identity), runs.job_of(ref.name, run.identity)
+                require_undoubted(ref.name, run.entry.audit.doubt)
                 if 0 < call.step <= run.step:
                     return calls.Answers(ref, await asyncio.to_thread(run.answers, call.step))
                 if not (job or call.step or await _is_to_be_ended(call, run)):

@@ -99,6 +99,8 @@ class RankGroup:
         """Those that took ranks over and are not yet trusted, with any verdict of a rehearsal."""
         self.doubted: set[str] = set()
         """The instances whose rehearsal differed from their predecessor's. A job may share it."""
+        self.agrees_with: set[str] = set()
+        """The lone machine whose commit these ranks have just reproduced, by name."""
         self.staging = asyncio.Lock()
         """Held by whoever pauses the ranks or gives them a stage, since they take one at a time."""
         self.should_restart: Callable[[], bool] = lambda: False

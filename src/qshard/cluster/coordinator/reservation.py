@@ -140,6 +140,7 @@ class Reservation:
         With more than a checkpoint had, the placement would not fit that checkpoint.
         """
         most = job.checkpoint.spare_bytes if job.checkpoint else placed.useful_spare_bytes
+        most *= not job.needs_equal_shares
         return min(most, granted_spare_bytes(self.claim.free_bytes))
 
     async def make_room(self, job: Job) -> None:

@@ -156,6 +156,8 @@ class RunChanges:
         _require_not_ending(old)
         if call.from_audit:
             records.require_way_back(name, run.entry, is_at_rest=old is None)
+        elif call.new_plan and run.entry.audit.doubt:
+            raise QshardError(f"a new plan cannot mend {name}, since {run.entry.audit.doubt}")
         if old and not call.new_plan:
             if goal.repair_only:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")

@@ -56,7 +56,7 @@ class RunQuestions:
         if job is None or (found.entry and job.identity != identity_of(found.entry.spec)):
             return found
         spares = self._surveyor.spares_for(group) if group and call.with_figures else None
-        is_kept = job.outlives_refusal
+        found, is_kept = replace(found, audit=job.audit_under_way), job.outlives_refusal
         if job.waits_for and (entry := found.entry):  # The ledger may not be able to record that.
             activity = replace(entry.activity, message=job.waits_for)
             found = replace(found, entry=replace(entry, activity=activity))

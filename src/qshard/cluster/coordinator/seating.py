@@ -19,13 +19,20 @@ def seats_of(counts: Mapping["Machine", int]) -> Seats:
 
 def has_moved(before: Seats, after: Seats) -> bool:
     """Tell whether no machine has the same part of the state in both."""
+    return _parts(before).items().isdisjoint(_parts(after).items())
 
-    def parts(seats: Seats) -> set[tuple[str, tuple[float, float]]]:
-        ranks = sum(seats.values())
-        bounds = (end / ranks for end in accumulate(seats.values(), initial=0))
-        return set(zip(seats, pairwise(bounds), strict=True))
 
-    return parts(before).isdisjoint(parts(after))
+def are_apart(before: Seats, after: Seats) -> bool:
+    """Tell whether no machine has any amplitude in both."""
+    old, new = _parts(before), _parts(after)
+    pairs = ((old[name], new[name]) for name in old.keys() & new.keys())
+    return all(one[1] <= other[0] or other[1] <= one[0] for one, other in pairs)
+
+
+def _parts(seats: Seats) -> dict[str, tuple[float, float]]:
+    ranks = sum(seats.values())
+    bounds = (end / ranks for end in accumulate(seats.values(), initial=0))
+    return dict(zip(seats, pairwise(bounds), strict=True))
 
 
 def moved_on(before: Seats, counts: dict["Machine", int]) -> dict["Machine", int]:

@@ -154,6 +154,8 @@ class Sizer:
         found, threads = sizing.assignment, job.options.threads
         hosts = {m: Host.of(n, m.hello.cores, AMPLE_BYTES, threads) for m, n in counts.items()}
         saved = None if job.former_seats else _saved_ownership(job, found.placed, counts)
+        if job.needs_equal_shares and not found.placed.shares:
+            return None
         gains = _are_worth_weights(hosts.values(), found.placed)
         gains |= bool(job.former_seats and found.placed.shares)
         if (saved == found.placed.ownership and not found.placed.shares) or not (saved or gains):
@@ -317,7 +319,11 @@ class Sizer:
 
     def _exclusions(self, job: Job, ready: set[str]) -> Iterator[set[str]]:
         """Yield ever fewer machines to leave out. A homebound job first tries its home alone."""
-        for turn, suspects in enumerate(self._health.exclusions(clock.now(), job.key)):
+        now = clock.now()
+        for suspects in self._health.exclusions(now, job.key) if job.shunned else ():
+            if suspects >= self._health.quarantined(now).keys():  # Such a one is no witness.
+                yield suspects | job.shunned
+        for turn, suspects in enumerate(self._health.exclusions(now, job.key)):
             if not turn and job.is_homebound and ready > {*job.home}:
                 yield suspects | (ready - {*job.home})
             yield suspects

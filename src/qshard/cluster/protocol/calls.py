@@ -301,6 +301,7 @@ class Description(_ClientMessage, frozen=True):
     coordinator: Process | None = None
     ranks: tuple[Process, ...] = ()
     progress: Progress | None = None
+    audit: str = ""
     vacancy: str = ""
     """If there is no such run."""
     step_s: float | None = None

@@ -34,6 +34,8 @@ NoticeKind: TypeAlias = Literal[
     "damaged",  # a stored file is missing or wrong
     "repaired",
     "replanned",
+    "audit",  # machines are repeating each other's long steps; this is not kept in a run's history
+    "unaudited",  # an audit could not repeat some steps
     "rewound",  # the steps since the last audit were given up, on request
     "imported",  # the run, or its later steps, came from another ledger's files
     "grown",  # ADAPT-VQE has added generators to the circuit, or found none worth adding
@@ -131,6 +133,8 @@ class RunStatus(Struct, frozen=True, eq=False, dict=True):
     """How many more members the cluster's own etcd could lose. None with any other ledger."""
     rounding_bound: float = 0.0
     """The most that the plan's grid has changed `energy`, or an amplitude of the run's state."""
+    audit: str = ""
+    """Describes an audit that is under way, with the share of the time that audits have taken."""
 
     _repr_pretty_ = show_briefly
 

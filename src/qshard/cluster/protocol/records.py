@@ -329,6 +329,7 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         pool_gradient=entry.growth.pool_gradient if entry.growth else None,
         pool_gradient_estimate=entry.growth.pool_gradient_estimate if entry.growth else None,
         progress=live.progress,
+        audit=live.audit,
         committed_at=committed_at(entry),
         steps_per_hour=3600 / live.step_s if live.step_s else None,
         expected_end=_expected_end(entry, live),
