@@ -54,3 +54,15 @@ def test_a_fermionic_operator_is_no_dictionary_of_names(cluster):
     given = {"hamiltonian": qshard.hubbard(2, u=4.0), "steps": 4, "cluster": cluster}
     bare, named = (qshard.spectrum(neel(2), each, **given) for each in (hop, {"hop": hop}))
     assert_allclose([bare.weights.sum(), bare.at(1j)], [1, named.at(1j)], rtol=0, atol=1e-12)
+
+
+def test_an_operator_of_cirq_does_not_act_on_a_named_qubit(cluster, tmp_path):
+    head = 'OPENQASM 2.0;\ninclude "qelib1.inc";\n// Qubits: [q(0), flag]\nqreg q[2];\n'
+    (circuit := tmp_path / "c.qasm").write_text(head + "x q[1];\n")
+    for text, energy in ("0.500*Z(q(0))", 0.5), ("0.5 [Z0 Z1]", -0.5), ("0.500*Z(q(1))", None):
+        (operator := tmp_path / "h.txt").write_text(text + "\n")
+        if energy:
+            assert qshard.evaluate(circuit, operator, cluster=cluster).energy == energy
+        else:
+            with pytest.raises(InputError, match="that number is flag"):
+                qshard.evaluate(circuit, operator, cluster=cluster)

@@ -5,7 +5,7 @@ import re
 from collections.abc import Mapping
 from os import PathLike
 from pathlib import Path
-from typing import Literal, TypeAlias
+from typing import Literal, TypeAlias, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,7 +30,12 @@ from qshard.chemistry.mapping import on_more_orbitals
 from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.errors import InputError
 from qshard.formats.params import parameter_values
-from qshard.formats.qasm.cirq_numbers import TwoNumberingsError, has_line_qubits
+from qshard.formats.qasm.cirq_numbers import (
+    TwoNumberingsError,
+    has_line_qubits,
+    named_qubits,
+    require_unnamed,
+)
 from qshard.formats.text import read_bytes
 from qshard.model.builder import CircuitBuilder
 from qshard.model.circuit import Circuit, checked_circuit, in_order_of
@@ -61,13 +66,22 @@ def load_circuit(source: CircuitLike) -> Circuit:
 
 def load_circuit_for(source: CircuitLike, *operators: OperatorLike | None) -> Circuit:
     """Load a circuit. Beside operators that Cirq printed, its export has Cirq's qubit numbers."""
+    given = [each for each in operators if each is not None]
     try:
-        return load_circuit(source)
+        circuit = load_circuit(source)
     except TwoNumberingsError:
-        given = [each for each in operators if each is not None]
         if isinstance(source, Circuit) or not (given and all(map(_is_from_cirq, given))):
             raise
         return formats.read_circuit(source, cirq_numbers=True)
+    if names := _is_file(source) and named_qubits(read_bytes(cast(FilePath, source))):
+        for each in filter(_is_file, given):
+            require_unnamed(names, read_bytes(cast(FilePath, each)), str(source))
+    return circuit
+
+
+def _is_file(source: object) -> bool:
+    """Tell whether it names a file that can be read twice, unlike a pipe."""
+    return isinstance(source, str | PathLike) and os.path.isfile(local_path(source))  # noqa: PTH113
 
 
 def load_sampled(source: CircuitLike) -> Circuit:

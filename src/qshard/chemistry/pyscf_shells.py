@@ -17,6 +17,7 @@ from qshard.chemistry.degenerate_shells import (
 )
 from qshard.chemistry.pyscf_copies import private_copy
 from qshard.chemistry.pyscf_integrals import active_terms
+from qshard.chemistry.rounded_symmetry import unsplit_levels
 
 _SPLIT_BY_ROUNDING = 2e-3
 """Hartree. Positions with three decimals split a shell by up to this."""
@@ -34,8 +35,13 @@ def check_whole_shells(pyscf: Any, field: Any, selection: OrbitalChoice, is_own:
     core, active, occupied = chosen_numbers(field, selection)
     levels, fillings = np.atleast_2d(field.mo_energy, field.mo_occ)
     width = _SPLIT_BY_ROUNDING if _has_rounded_symmetry(pyscf, field.mol) else DEGENERATE
-    cut = cut_shells(levels, fillings, active, width)
     orbitals = np.reshape(field.mo_coeff, (len(levels), -1, levels.shape[1]))
+    is_molecular = orbitals.shape[1] == field.mol.nao and not hasattr(field.mol, "lattice_vectors")
+    unsplit = unsplit_levels(field.mol, levels, fillings, orbitals) if is_molecular else levels
+    cut = [
+        shell._replace(splitting=float(np.ptp(levels[shell.spin, shell.orbitals])))
+        for shell in cut_shells(unsplit, fillings, active, width)
+    ]
     if cut and not is_own:
         fock = orbitals.conj().mT @ np.asarray(private_copy(field).get_fock()) @ orbitals
         cut = [shell for shell in cut if is_degenerate(fock[shell.spin], shell)]

@@ -21,6 +21,24 @@ def has_line_qubits(operator: bytes) -> bool:
     return bool(re.search(rb"(?m)^[^#\n]*[XYZ]\(q\(\d", operator))
 
 
+def named_qubits(program: bytes) -> dict[int, str]:
+    """Find the places that an export has given to qubits without a number."""
+    listed = _LIST.search(program.decode(errors="replace"))
+    names = map(str.strip, _NAME.findall(listed[1] if listed else ""))
+    return {place: name for place, name in enumerate(names) if not _NUMBERED.fullmatch(name)}
+
+
+def require_unnamed(names: dict[int, str], operator: bytes, source: str) -> None:
+    """Refuse an operator in Cirq's form that has the number of one of those places."""
+    numbers = {*map(int, re.findall(rb"[XYZ]\(q\((\d{1,9})\)", operator))}
+    if has_line_qubits(operator) and (shared := numbers & names.keys()):
+        raise InputError(
+            f"{source}: the operator acts on Cirq's q({min(shared)}), but the file's qubit of that "
+            f"number is {names[min(shared)]}. Use only LineQubits, or write the operator's terms "
+            "with the file's numbers, as in Z0 Z1"
+        )
+
+
 def as_numbered(circuit: Circuit, text: str, source: str, cirq_numbers: bool | None) -> Circuit:
     """Give the qubits Cirq's numbers, or keep the file's. If those differ, the caller must say."""
     if cirq_numbers is False or not (listed := _LIST.search(text)):
