@@ -50,7 +50,6 @@ from .api.response_results import Poles as Poles
 from .api.response_results import Spectrum as Spectrum
 from .api.response_results import read_spectrum as read_spectrum
 from .api.run_states import RunState as RunState
-from .api.run_states import trained_circuit as trained_circuit
 from .api.runs import delete as delete
 from .api.runs import history as history
 from .api.runs import status as status
@@ -61,6 +60,7 @@ from .api.solution import Solution as Solution
 from .api.sources import load_molecule as load_molecule
 from .api.starts import start_from as start_from
 from .api.sweeping import SweepPoint as SweepPoint
+from .api.trained_states import trained_circuit as trained_circuit
 from .api.training import resume as resume
 from .api.training import train as train
 from .api.transition import Transition as Transition

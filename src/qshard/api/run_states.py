@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import asdict, astuple, replace
 
-from qshard.api.connection import Cluster, Connection, RunLike, connected, run_ref
+from qshard.api.connection import Connection, RunLike, connected, run_ref
 from qshard.api.notes import ChemistryNotes
 from qshard.api.runs import circuit_of
 from qshard.api.stored_states import saved_result, stored_vector
@@ -24,7 +24,7 @@ from qshard.model.meaning import Meaning
 from qshard.model.problem import Problem
 from qshard.model.readout import changes_samples
 from qshard.model.search import basis_state_circuit
-from qshard.model.spin_order import SpinOrder, in_spin_order
+from qshard.model.spin_order import SpinOrder
 from qshard.procedures import response
 from qshard.rank.loss_terms import StoredVector
 from qshard.rank.queries import Query
@@ -115,19 +115,11 @@ def state_of(
     return StateSource(replace(problem, circuit=circuit), np.zeros(0), stored, stored.state.shape)
 
 
-def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> StateSource:
-    """Find the circuit and parameters of a run's state, and refuse a run that has none.
-
-    Both carry the run's spin order, and the circuit all its meaning.
-    """
-    from qshard.api.meaning import whole_meaning  # It imports this module.
-
+def circuit_state(connection: Connection, run: RunSnapshot, index: int) -> StateSource:
+    """Find the source of a run's state, and refuse a run whose state no circuit makes."""
     problem, params = _result_with_state(connection, run)
     circuit_of(problem)
-    source = _made_by_circuit(connection, Options(), run, problem, params, index)
-    circuit = source.problem.circuit.with_meaning(whole_meaning(source))
-    params = in_spin_order(source.params, circuit.spin_order)
-    return source._replace(problem=replace(source.problem, circuit=circuit), params=params)
+    return _made_by_circuit(connection, Options(), run, problem, params, index)
 
 
 def _result_with_state(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
@@ -151,13 +143,6 @@ def order_of_results(problem: Problem) -> SpinOrder | None:
     if order or not problem.hamiltonian or ChemistryNotes.of(problem).spin_sites:
         return order
     return order_of_molecular_terms(problem.hamiltonian, problem.circuit.qubits)
-
-
-def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, Floats]:
-    """The run's circuit, as far as it has grown, and the parameters of its lowest state so far."""
-    with connected(cluster) as connection:
-        source = trained_state(connection, connection.client.snapshot(run_ref(run)))
-        return source.problem.circuit, source.params
 
 
 def readout_label(circuit: Circuit, entry: RunEntry | None = None) -> dict[str, str | int | float]:

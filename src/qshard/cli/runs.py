@@ -128,8 +128,8 @@ def export(
     """Write a run's circuit as far as it has grown, its parameters and its Hamiltonian."""
     from qshard import formats
     from qshard.api.notes import ChemistryNotes
-    from qshard.api.run_states import trained_state
     from qshard.api.sameness import hamiltonian_of
+    from qshard.api.trained_states import trained_state
 
     with _found(run, cluster, offline) as (connection, found):
         source = trained_state(connection, connection.client.snapshot(found), state or 0)

@@ -12,6 +12,7 @@ from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.arithmetic.reach import reached_by
 from qshard.arithmetic.terms import terms_of
+from qshard.chemistry.molecule import qubit_map
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.removal import Rules
@@ -31,7 +32,6 @@ from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.molecular.relaxing import relaxing_phases
 from qshard.compiler.sector.paulis import plan_paulis
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
-from qshard.compiler.storage import spin_up_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import echelon_form, union
@@ -124,8 +124,8 @@ def with_sector_phases(
         if after := sign_passes(exchanged, shape, entry):
             analysis[f"basis {number} undone"] = Phase("gates", after)
     if spins := problem.density_matrices:
-        rows = shape.sector.row_axes & ((1 << problem.circuit.qubits) - 1)
-        assert rows == spin_up_of(problem), "the sector's sides are not the spins"
+        up, down = map(mask_of, qubit_map(problem.circuit.qubits // 2, spins).tolist())
+        assert shape.sector.row_axes & (up | down) == up, "the sector's sides are not the spins"
         passes = plan_density(problem.circuit.qubits // 2, shape, gates.last_global_mask)
         analysis["density"] = Phase("density", passes, spin_order=spins)
     plan = replace(
