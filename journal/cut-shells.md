@@ -19,4 +19,4 @@ So the limit is 2 mHa only if the nuclei are within 0.5% of a symmetric top and 
 **Orbitals that the caller brings.** We first took them as input with one right energy, and only warned. But a size says nothing of which orbitals of a shell are meant, and the caller's eigensolver is as arbitrary as ours.
 Methane (4, 4) changed on turning by 1 mHa from an FCIDUMP, 13 mHa from a loaded `Molecule`, 20 mHa from GHF and 4 mHa from X2C. So a size is judged for every source, and a list of the caller's orbitals, or a CAS object, is the choice on purpose.
 Their shell must be one in the Fock matrix itself: equivalent bonds have equal diagonals, and `mo_energy` is stale after a sort. Spinors and bands at one k-point are refused without the mixing, which would cost a second set of their costly integrals.
-Equal levels at different k-points cannot mix, and keep the order of the points. Two decimals split a shell by more than 2 mHa (benzene, ammonia), and are taken as a real distortion. AVAS cuts by a projector's eigenvalues, which are equal within a shell.
+Equal levels at different k-points cannot mix, and keep the order of the points. Two decimals split a shell by more than 2 mHa (benzene, ammonia), and were at first taken as a real distortion. [Now the lost operations find those](bugs/cut-shell-with-two-decimals.md). AVAS cuts by a projector's eigenvalues, which are equal within a shell.
