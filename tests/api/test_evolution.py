@@ -96,6 +96,18 @@ def test_lost_files_are_computed_again(quench, cluster, tmp_path):
     assert qshard.overlap(run, quench.state, cluster=cluster) == pytest.approx(1, abs=1e-12)
 
 
+def test_a_lost_page_costs_only_its_own_rows(cluster, tmp_path):
+    whole = qshard.evolve(
+        neel(4), HUBBARD, 0.01 * np.arange(135), SPIN, run=tmp_path, cluster=cluster
+    )
+    for path in tmp_path.rglob("answers-00000000*"):
+        path.write_bytes(b"")
+    with pytest.raises(qshard.HistoryGapError, match="lost rows 1 to 64") as raised:
+        qshard.read_evolution(tmp_path, cluster=cluster)
+    for kept, rows in zip(bits(raised.value.result), bits(whole), strict=True):
+        assert kept == rows[len(rows) * 64 // 135 :]
+
+
 def test_a_new_plan_changes_no_row(quench, cluster, tmp_path):
     shutil.copytree(quench.run, run := tmp_path / "r")
     with pytest.raises(InputError, match="steps are its times"):

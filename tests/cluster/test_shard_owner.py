@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from qshard.storage.etcd.generation_record import GenerationRecord
+from qshard.storage.shard_label import SHARD_LABEL
 from qshard.storage.shard_owner import find_owner
 from tests.compat.runs import stored_runs
 from tests.support import commands
@@ -23,7 +24,7 @@ def original_with_a_run(standing, shards, mark="token"):
     original = standing(shard_folder=str(shards))
     if mark == "none":
         run = shutil.copytree(stored_runs()["start-sector"], original.folder / "ledger/runs/a")
-        shards.mkdir()
+        (shards / SHARD_LABEL).unlink()  # That release gave it none.
         (run / "shards").rename(shards / "a")
     original.start(0, slots=2)
     if mark != "none":

@@ -2,12 +2,15 @@
 
 import asyncio
 import errno
+import itertools
 import os
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -22,14 +25,15 @@ from qshard.storage.disk import disk_access
 from qshard.storage.failures import RequestError, sort_failure
 from qshard.storage.history import PAGE_ROWS
 from qshard.storage.ledger import FencedError, UnavailableError, UnsavedError
-from qshard.storage.retention import attempt_name
 from qshard.storage.run import Run
 from qshard.storage.shard_files import read_range, verify_shards
 from qshard.storage.shard_label import SHARD_LABEL, require_shard_label
+from qshard.storage.state_copies import copy_state
 from qshard.storage.store import bucket_place
 from qshard.storage.store.bucket import TRIES, Bucket
 from qshard.storage.store.bucket_ledger import BucketStore
 from qshard.storage.store.bucket_place import BucketPlace
+from qshard.storage.store.folder import RESERVE_FILE, FolderStore
 from qshard.storage.view import RunView
 from tests.simulation.bucket import URL, Objects
 from tests.support.minio import pointed_at
@@ -185,6 +189,66 @@ def test_a_save_is_given_up_without_progress_or_hope(error, patience_s):
     assert (len(objects.content) == 1) == (sort_failure(error) == "full")
 
 
+@pytest.mark.parametrize("error", [RequestError("", 400, "MissingContentMD5"), SLOW_DOWN])
+def test_a_removal_outlasts_a_server_that_refuses_its_first_requests(error):
+    objects, tries = FailingObjects(), itertools.count()
+    place, _, _ = saved_in(objects, patience_s=600)
+
+    def failure_of(method, key):
+        is_over = error is SLOW_DOWN and next(tries) > 10 * TRIES
+        return method == "delete_objects" and not is_over and error
+
+    objects.failure_of = failure_of
+    place.remove()
+    assert [*objects.content] == ["store"]
+
+
+def test_a_removal_that_fails_says_so():
+    place, _, _ = saved_in(objects := FailingObjects(), patience_s=0)
+    objects.failure_of = lambda method, key: method.startswith("delete") and SLOW_DOWN
+    with pytest.raises(UnavailableError, match="cannot remove"):
+        place.remove()
+
+
+def test_a_ledger_in_a_full_bucket_writes_in_the_room_of_its_reserve(objects):
+    (store := objects.store()).keep_reserve()
+    full = RequestError("", 507, "XMinioStorageFull")
+    objects.failure_of = lambda method, _: (
+        method == "put_object" and RESERVE_FILE in objects.content and full
+    )
+    assert Run(store.run_log("a")).begin_epoch() == 2
+
+
+@pytest.mark.parametrize("identity", ["identity", "another"])
+def test_a_rotten_label_is_written_again_only_by_its_own_cluster(objects, identity):
+    rotten = {"store"}
+    objects.after_write = lambda request: rotten.discard(request["Key"])
+    objects.failure_of = lambda method, key: method == "get_object" and key in rotten and SLOW_DOWN
+    is_own = identity == "identity"
+    with nullcontext() if is_own else pytest.raises(UnavailableError, match="cannot read"):
+        assert BucketStore(objects.bucket(), identity).read_label() == identity
+    assert bool(rotten) != is_own
+
+
+def test_an_outage_that_a_mount_reports_as_bad_data_loses_no_page(tmp_path, monkeypatch):
+    (store := FolderStore(tmp_path, "identity")).write_label()
+    run = begun_run(store.run_log("a"))
+    for _ in range(STEPS):
+        commit_step(run)
+    with monkeypatch.context() as outage:
+        outage.setattr(Path, "open", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+        with pytest.raises(UnavailableError):
+            run.history()
+    assert not run.gaps
+
+
+def test_an_import_passes_over_a_rotten_file(tmp_path):
+    place, state, _ = saved_in(objects := FailingObjects(), patience_s=0)
+    objects.failure_of = lambda _, key: "000000.shard" in key and SLOW_DOWN
+    assert not copy_state(state, [place], places.DiskPlace(tmp_path), "a")
+    assert [fault.shard for fault in verify_shards(tmp_path, state)] == [0]
+
+
 def test_renewed_credentials_are_read(minio, tmp_path):
     bucket, file, variables = minio.new_bucket(), tmp_path / "keys", environment_for(minio.port)
 
@@ -284,7 +348,7 @@ def test_a_new_cluster_labels_its_shard_folder(tmp_path):
 @pytest.mark.parametrize(
     ("content", "is_in_use"),
     [
-        (f"run/{attempt_name('ab', 1, 1)}/000000.shard", True),
+        ("run/epoch1-save1-0123abcd-ab/000000.shard", True),
         (".lease-0123abcd", True),
         ("lost+found/file", False),
         ("", False),

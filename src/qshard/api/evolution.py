@@ -38,6 +38,7 @@ from qshard.chemistry import SpinOrder
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule
+from qshard.cluster.protocol.records import HistoryGapError
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.evolution import SHORT_TIME, EvolutionForm
@@ -148,7 +149,10 @@ def evolve(
 
 
 def read_evolution(run: RunLike, *, cluster: Cluster = None) -> Evolution:
-    """What a run of `evolve` has observed so far, also while it goes on."""
+    """What a run of `evolve` has observed so far, also while it goes on.
+
+    If some rows are lost, this raises `HistoryGapError`, whose `result` has the others.
+    """
     with connected(cluster) as connection:
         return evolution_of(connection, connection.client.snapshot(run_ref(run)))
 
@@ -210,13 +214,14 @@ def evolution_of(connection: Connection, run: RunSnapshot) -> Evolution:
     if run.entry.spec.kind != KIND:
         raise InputError(f"the run {run.name} is no evolution")
     settings = codec.decode(run.entry.spec.settings, EvolutionSettings)
-    answers = connection.client.answers(run)
+    by_step, gaps = connection.client.surviving_answers(run)
+    answers = [*by_step.values()]
     rows = np.reshape([each.numbers for each in answers], (-1, 3 + len(settings.names)))
     energies, status = np.array([each.value for each in answers]), connection.client.status(run)
     if answers and not energies.any() and _has_only_a_step(connection.client.problem(run)):
         energies, status = energies * np.nan, replace(status, energy=None)
-    return Evolution(
-        times=settings.times[: len(rows)].copy(),
+    found = Evolution(
+        times=settings.times[[*by_step]],
         energies=energies,
         overlaps=rows[:, 0] + 1j * rows[:, 1],
         values=dict(zip(settings.names, rows.T[3:].copy(), strict=True)),
@@ -224,6 +229,9 @@ def evolution_of(connection: Connection, run: RunSnapshot) -> Evolution:
         run=run.name,
         status=status,
     )._at(run)
+    if gaps:
+        raise HistoryGapError(f"{gaps}. The error's `result` has the other rows", result=found)
+    return found
 
 
 def _has_only_a_step(problem: Problem) -> bool:

@@ -7,6 +7,7 @@ from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import Ledger, UnavailableError, WitnessedLedger
 from qshard.storage.places import DiskPlace, FilePlace
 from qshard.storage.shard_label import require_shard_label
+from qshard.storage.store.bucket_ledger import BucketStore
 from qshard.storage.store.bucket_place import BucketPlace
 from qshard.storage.store.folder import FolderStore
 from qshard.storage.store.opening import open_bucket, open_store, require_store
@@ -39,8 +40,11 @@ def require_shard_place(cluster: ClusterFile) -> None:
 
 def keep_ledgers_room(cluster: ClusterFile) -> None:
     """Raise `UnavailableError` if amplitudes have left a store's ledger too little room."""
-    if cluster.store and cluster.shard_folder:
-        FolderStore(Path(cluster.store.location), cluster.store.identity).keep_reserve()
+    if (store := cluster.store) and cluster.shard_folder:
+        FolderStore(Path(store.location), store.identity).keep_reserve()
+    elif store and store.has_shards_in_bucket:
+        bucket = open_bucket(store.location, cluster.timeouts.silence_s)
+        BucketStore(bucket, store.identity).keep_reserve()
 
 
 def shards_in_bucket(cluster: ClusterFile, run: str) -> FilePlace | None:

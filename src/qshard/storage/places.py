@@ -44,7 +44,7 @@ class FilePlace(Protocol):
         """List what this folder holds. One that cannot be found holds nothing."""
 
     def remove(self) -> None:
-        """Remove this file, or this folder with all in it, as far as that is possible now."""
+        """Remove this file, or this folder with all in it. A bucket raises if something stays."""
 
     def remove_if_empty(self) -> None: ...
 

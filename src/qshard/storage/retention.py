@@ -69,7 +69,7 @@ def collect_garbage(
     owns_unmarked: Callable[[], bool] = lambda: True,
     owns_mark: Callable[[str], bool] = lambda _: True,
 ) -> list[str]:
-    """Tidy one name's shard folder. What cannot be removed now is left for the next call.
+    """Tidy one name's shard folder. If a bucket keeps something, raise `UnavailableError`.
 
     `owns_unmarked` is asked after the listing. No attempt's name comes twice, so what was listed
     is that run's however late it is removed. `owns_mark` is asked about an owner's token, or none.

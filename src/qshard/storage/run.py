@@ -413,8 +413,8 @@ class Run(RunView):
         for blob in blobs:
             self.log.discard(blob)
 
-    def retention_without_room(self) -> Retention:
-        """Say which files to keep, after `begin_epoch` has found a folder's disk full.
+    def retention_at_rest(self) -> Retention:
+        """Say which files to keep when a job has ended, or `begin_epoch` has found the disk full.
 
         No write of this object is under way, and it will commit none of the attempts that it has
         named.

@@ -5,6 +5,7 @@ import os
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from itertools import product
 from operator import itemgetter
 from typing import Literal
@@ -189,6 +190,21 @@ def verify_shards(
     return [fault for fault in faults if fault]
 
 
+def fault_of(
+    folder: AnyPlace,
+    state: StoredState,
+    shard: int,
+    on_progress: Callable[[], object] = _ignore,
+    digests: bool = False,
+) -> ShardFault | None:
+    """Do as `verify_shards` for one file, which is "unreadable" if a bucket keeps it back."""
+    try:
+        return next(iter(verify_shards(folder, state, [shard], on_progress, digests)), None)
+    except UnavailableError as error:
+        path = str(place_of(folder) / str(state.record(shard).file))
+        return ShardFault(shard, path, "unreadable", str(error.__cause__ or error))
+
+
 def check_shared_shards(
     folder: AnyPlace,
     state: StoredState,
@@ -201,20 +217,13 @@ def check_shared_shards(
 
     A file is missing or unreadable only if `require_place` finds the place before and after.
     """
-
-    def fault_of(shard: int) -> ShardFault | None:
-        try:
-            return next(iter(verify_shards(folder, state, [shard], on_progress, digests)), None)
-        except UnavailableError as error:
-            path = str(place_of(folder) / str(state.record(shard).file))
-            return ShardFault(shard, path, "unreadable", str(error.__cause__ or error))
-
+    read = partial(fault_of, folder, state, on_progress=on_progress, digests=digests)
     faults, in_a_row = [], 0
     require_place()
     for shard in shards:
-        if (fault := fault_of(shard)) and fault.kind == "missing":
+        if (fault := read(shard)) and fault.kind == "missing":
             require_place()
-            fault = fault_of(shard)  # The mount may have been away for just that moment.
+            fault = read(shard)  # The mount may have been away for just that moment.
         if fault and fault.kind in ("missing", "unreadable"):
             require_place()
         in_a_row = in_a_row + 1 if fault and fault.kind == "unreadable" else 0

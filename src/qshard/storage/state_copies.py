@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from qshard.storage.disk import disk_access
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.places import DiskPlace, FilePlace
-from qshard.storage.shard_files import verify_shards
+from qshard.storage.shard_files import fault_of, verify_shards
 from qshard.storage.state import StoredState, file_name
 
 _CHUNK_BYTES = 4 << 20
@@ -47,7 +47,7 @@ def copy_state(
     own, folder = replace(state, attempt=attempt), target / attempt
     lacking = {fault.shard for fault in verify_shards(target, own)}
     for home in homes:
-        found = lacking - {fault.shard for fault in verify_shards(home, state, sorted(lacking))}
+        found = {shard for shard in sorted(lacking) if not fault_of(home, state, shard)}
         if not found:
             continue
         with disk_access("copy shard files to", str(folder)), folder.filling():

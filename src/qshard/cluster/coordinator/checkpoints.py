@@ -258,8 +258,11 @@ class Checkpoints:
             reply = _reports_in(await group.ask_idle(machines, order, bring_files))[0]
         if reply.may_pass:
             job.announce("position", f"the step waits for its saved position: {reply.problem}")
-        while reply.may_pass and group.is_idle and not group.has_leavers and clock.now() < until:
+            fault_point("position.unread")
+        while reply.may_pass and group.is_idle and not group.has_leavers:
             reply = _reports_in(await group.ask_idle(machines, order, pause))[0]
+            if clock.now() >= until:
+                break
         return reply
 
     def _problem_in(self, reports: Sequence[CheckpointReply], group: RankGroup) -> str:

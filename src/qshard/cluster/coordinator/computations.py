@@ -95,7 +95,7 @@ class Computations:
             try:
                 return await self._context.store.mend(vector.run, [vector.state], digests=True)
             except Failure as failure:
-                if not failure.files or self._context.is_private:
+                if self._context.is_private or not (failure.files or failure.cause == "crash"):
                     raise
             await asyncio.sleep(_VERDICT_POLL_S)
 

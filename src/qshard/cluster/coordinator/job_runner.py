@@ -533,7 +533,10 @@ class JobRunner:
         if isinstance(error, Failure) and cause == "limit" and self._exclude_limited(job, error):
             return 0.0
         if self._store_waits.takes(job, error):
-            return self._store_waits.pause_after(job, error, names, worked_at)
+            pause_s = self._store_waits.pause_after(job, error, names, worked_at)
+            if self._store_waits.holds_others_up(job, error):
+                self.reservation.defer()
+            return pause_s
         job.failed(cause, str(error))
         if isinstance(error, Failure) and error.files == "full":
             job.lacks_room(error)

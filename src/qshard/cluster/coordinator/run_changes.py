@@ -297,14 +297,10 @@ class RunChanges:
             finally:
                 self._surveyor.mark_changed(run.name)
         # Other commands need not wait for a node's disk.
-        pruning = store.prune(run.name, Retention(deleted), saved=saved)
-        await pruning.wait(self._context.ledger_s)
-        if pruning.failures:
-            raise NotYetError("a node was lost while it removed the run's files")
+        spared = await store.remove_deleted(run.name, Retention(deleted), saved)
         async with self._scheduler.changing(run.name):
             await asyncio.to_thread(name.tidy)
-        answers = filter(None, pruning.answers.values())
-        return calls.Done(tuple(sorted({path for answer in answers for path in answer.spared})))
+        return calls.Done(spared)
 
     async def _make_room_to_delete(self, ref: RunRef) -> None:
         """Remove a resting run's amplitudes and second copies. A later epoch's files stay."""

@@ -32,7 +32,7 @@ from qshard.storage.directory import RunFolder
 from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import DamagedError, FencedError, Log, UnavailableError
 from qshard.storage.manifest import Activity, KeptState, RunEntry, progress_of
-from qshard.storage.retention import CHECKPOINT
+from qshard.storage.retention import CHECKPOINT, Retention
 from qshard.storage.run import Run
 from qshard.storage.saved_files import Writers, files_of_entry, files_of_states
 from qshard.storage.state import StoredState
@@ -397,8 +397,8 @@ class RunJob(Job):
         if (homes := self.context.store.homes) and not safety.is_settled:
             homes.mend_soon([self.run])
 
-    async def prune_files(self) -> Round:
-        retention, store = await self.read(Run.retention), self.context.store
+    async def prune_files(self, retention_of: Callable[[Run], Retention] = Run.retention) -> Round:
+        retention, store = await self.read(retention_of), self.context.store
         self._superseded = {*retention.named} - self.entry.attempts
         self.pruning = store.prune(
             self.run, retention, self._file_holders, self.inode, self.entry.saved
@@ -437,7 +437,7 @@ class RunJob(Job):
         while len((await self.read(Run.retention)).named) > len(self.entry.attempts):
             await self.enter(state, message)
         self._file_holders = None  # A machine may have missed an earlier order.
-        await (await self.prune_files()).wait(self.context.ledger_s)
+        await (await self.prune_files(Run.retention_at_rest)).wait(self.context.ledger_s)
 
     async def read(self, reading: Callable[[Run], T], extra_s: float = 0.0) -> T:
         """Use the run in its thread. The deadline begins anew with each of many objects."""
@@ -557,7 +557,7 @@ class RunJob(Job):
                 raise
             # The files of an attempt that was never committed may be what fills the disk.
             pruning = self.context.store.prune(
-                self.run, await self.read(Run.retention_without_room), inode=self.inode
+                self.run, await self.read(Run.retention_at_rest), inode=self.inode
             )
             await pruning.wait(self.context.ledger_s)
             await self.write(take)

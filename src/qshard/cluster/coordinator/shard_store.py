@@ -9,13 +9,13 @@ from typing import NoReturn
 
 from qshard import codec
 from qshard.cluster.coordinator.copies import HUNG
-from qshard.cluster.coordinator.failure import Failure, diagnose
+from qshard.cluster.coordinator.failure import Failure, NotYetError, diagnose
 from qshard.cluster.coordinator.homes import Homes
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.rank_group import await_setup
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
-from qshard.errors import RefusedError
+from qshard.errors import QshardError, RefusedError
 from qshard.storage.backends import keep_ledgers_room
 from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.disk import is_full_disk
@@ -27,14 +27,17 @@ from qshard.storage.shard_owner import ShardOwner
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 
+_REMOVAL_TRIES = 3
+
 log = logging.getLogger(__name__)
 
 
 class _AnyAnswer(Round):
-    """A round that the first answer settles."""
+    """A round that the first answer settles, unless that machine could not do it."""
 
     def hear(self, machine: Machine, answer: orders.NodeAnswer) -> None:
-        self.awaited.clear()
+        if not (isinstance(answer, orders.Checked) and answer.problems):
+            self.awaited.clear()
         super().hear(machine, answer)
 
 
@@ -52,6 +55,11 @@ class _AllAnswers(Round):
             self.failed[machine] = answer
         else:
             super().hear(machine, answer)
+
+
+def _is_carried_out(pruning: Round) -> bool:
+    """Tell whether some machine has removed the files of a shared place."""
+    return any(answer and not answer.problems for answer in pruning.answers.values())
 
 
 def _without_verdict(machine: Machine, report: orders.Failed) -> Failure:
@@ -74,6 +82,8 @@ class ShardStore:
         self._owner, self.mark = owner, owner.token
         self.homes = None if self.is_shared else Homes(membership, self._timeouts)
         """Keeps the files on two machines. A shared folder needs no copies."""
+        self._removals: dict[tuple[str, tuple[str, ...]], tuple[Retention, Round]] = {}
+        """The last order for each run in a shared place, until it is known to be carried out."""
 
     def holders_of(self, job: str) -> set[str]:
         """The machines on which a job's ranks may write files now."""
@@ -81,13 +91,14 @@ class ShardStore:
 
     async def require_room_beside(self) -> None:
         """Fail a save that has just been written, if it leaves a store's ledger no room."""
-        if self._cluster.store and self._cluster.shard_folder:
+        if self._cluster.store and self.is_shared:
             try:
                 await asyncio.to_thread(keep_ledgers_room, self._cluster)
             except UnavailableError as error:
-                if not is_full_disk(error.__cause__):
+                if is_full_disk(error):
+                    raise Failure("resource", str(error), files="full") from error
+                if not self._is_bucket:
                     raise
-                raise Failure("resource", str(error), files="full") from error
 
     def prune(
         self,
@@ -127,17 +138,48 @@ class ShardStore:
             self.homes.mend_soon([run])  # It then finds that the run is gone.
         for name in asked:
             machines[name].channel.post(encoded)
+        if self._cluster.shares_shards:
+            self._removals[run, retention.runs] = retention, round_
         return round_
+
+    async def remove_deleted(
+        self, run: str, retention: Retention, saved: SavedState | None
+    ) -> tuple[str, ...]:
+        """Remove a deleted run's files. Return those that another cluster may need.
+
+        It raises if they stay. One that only takes long goes on in the background.
+        """
+        for _ in range(_REMOVAL_TRIES):
+            pruning, saved = self.prune(run, retention, saved=saved), None
+            await pruning.wait(self._timeouts.ledger_s)
+            if pruning.failures:
+                raise NotYetError("a node was lost while it removed the run's files")
+            answers = [each for each in pruning.answers.values() if each]
+            if not (self._cluster.shares_shards and answers) or _is_carried_out(pruning):
+                return tuple(sorted({path for answer in answers for path in answer.spared}))
+        raise QshardError(
+            f"{run} is deleted, but its amplitudes are left: {answers[0].problems[0]}. The cluster "
+            "goes on trying. Give the command again to see that they have gone"
+        )
+
+    def _repeat_removals(self) -> None:
+        for key, (retention, pruning) in [*self._removals.items()]:
+            pause_s = self._timeouts.setup_s if pruning.awaited else self._timeouts.ledger_s
+            if _is_carried_out(pruning):
+                del self._removals[key]
+            elif clock.now() - pruning.began_at >= pause_s:
+                self.prune(key[0], retention)
 
     async def keep_removing(self, retentions_of: Callable[[str], list[Retention]]) -> NoReturn:
         tidied: set[Machine] = set()
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            self._repeat_removals()
             machines = self._membership.machines.values()
             tidied.intersection_update(machines)
             if joined := [each for each in machines if each not in tidied]:
                 try:
-                    asked = joined[:1] if self._is_bucket else joined
+                    asked = [random.choice(joined)] if self._is_bucket else joined
                     done = await self._remove_missed(asked, retentions_of)
                 except UnavailableError as error:
                     log.warning("cannot look for the files of deleted runs yet: %s", error)
@@ -160,7 +202,10 @@ class ShardStore:
             for name in its_names:
                 for retention in retentions[name]:
                     order = orders.CollectGarbage(round_.ticket, name, retention, owner=self._owner)
-                    machine.channel.post(order)
+                    if self._is_bucket:
+                        self.prune(name, retention)
+                    else:
+                        machine.channel.post(order)
         return list(held)
 
     async def check(self, run: str, state: StoredState, digests: bool) -> list[str]:
@@ -209,10 +254,9 @@ class ShardStore:
         problems, unread, is_watched = list[str](), dict[int, str](), not self._is_private
         while shards:
             present = self._membership.machines.values()
-            if present and (reports := [*map(left_out.get, present)]).count(None) == 0:
-                first, report = next((m, left_out[m]) for m in present)
-                if not all(each and each.cause == "stall" for each in reports):
-                    raise _without_verdict(first, report)
+            if left_out and left_out.keys() >= {*present}:
+                if others := [each for each in left_out.items() if each[1].cause != "stall"]:
+                    raise _without_verdict(*others[-1])
                 left_out.clear()  # The file server may be slow.
                 is_watched = False
             shares = self._shares(state, shards, left_out.keys(), turn)
@@ -235,7 +279,7 @@ class ShardStore:
             round_ = await self._read(run, state, shares, digests, is_watched=True)
             if not round_.failures:
                 break
-            if any(report.cause not in ("stall", "crash") for _, report in round_.failures):
+            if any(report.cause != "stall" for _, report in round_.failures):
                 raise diagnose([(each.name, report) for each, report in round_.failures], str)
             hung |= dict(round_.failures).keys()
         for machine, answer in round_.answers.items():

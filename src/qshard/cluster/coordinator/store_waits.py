@@ -92,6 +92,12 @@ class StoreWaits:
         longest_s = settle_s * (30 if failure and machines else 1)
         return min(0.05 * 2.0 ** min(job.waits, _MOST_DOUBLINGS), longest_s)
 
+    def holds_others_up(self, job: Job, error: AttemptError) -> bool:
+        """Tell whether the job has long waited without ranks, while others could use its room."""
+        has_had_ranks = isinstance(error, Failure) and bool(error.culprits)
+        has_lasted = job.waits > 0 and clock.now() - self._first_at >= self._lasting_s
+        return has_lasted and not (has_had_ranks or self._membership.is_lease_overdue)
+
     async def compare_machines(self, job: Job) -> None:
         """Do without those that alone lack the place. If none lacks it, doubt the files."""
         if not self._to_compare:

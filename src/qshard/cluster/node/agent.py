@@ -411,8 +411,7 @@ class Agent:
     async def _remove(self, order: orders.CollectGarbage) -> None:
         fault_point("shard.collecting")
         self._copier.remember(order)
-        spared = await self._collect_in_turn(order)
-        self._tell_leader(orders.Checked(order.ticket, spared=tuple(spared)))
+        self._tell_leader(await self._collect_in_turn(order))
 
     async def _answer(self, ticket: int, work: Awaitable[orders.NodeAnswer], what: str) -> None:
         try:
@@ -420,7 +419,7 @@ class Agent:
         except Exception as error:  # Such as a lack of memory. The leader waits for an answer.
             self._tell_leader(failure_of(error, ticket, what))
 
-    async def _collect_in_turn(self, order: orders.CollectGarbage) -> list[str]:
+    async def _collect_in_turn(self, order: orders.CollectGarbage) -> orders.Checked:
         return await self._in_folder(order.run, lambda _: self._collect(order))
 
     async def _in_folder(self, run: str, work: Callable[[AnyPlace], T]) -> T:
@@ -433,15 +432,20 @@ class Agent:
         async with self._folder_locks.setdefault(run, asyncio.Lock()):
             return await asyncio.get_running_loop().run_in_executor(self._folder_threads, enter)
 
-    def _collect(self, order: orders.CollectGarbage) -> list[str]:
+    def _collect(self, order: orders.CollectGarbage) -> orders.Checked:
         """Remove files, but none from another folder that has taken a private run's place."""
-        held = self._settings.held_shard_folder(order.run, order.inode)
-        with suppress(UnavailableError), held as folder:
-            owns_unmarked = partial(self._owns_unmarked, order)
-            owns_mark = partial(order.owner.owns, folder.parent)
-            place = shards_in_bucket(self._settings.cluster, order.run) or folder
-            return collect_garbage(place, order.retention, owns_unmarked, owns_mark)
-        return []
+        cluster = self._settings.cluster
+        try:
+            if cluster.shard_folder:
+                require_shard_place(cluster)
+            with self._settings.held_shard_folder(order.run, order.inode) as folder:
+                owns_unmarked = partial(self._owns_unmarked, order)
+                owns_mark = partial(order.owner.owns, folder.parent)
+                place = shards_in_bucket(cluster, order.run) or folder
+                spared = collect_garbage(place, order.retention, owns_unmarked, owns_mark)
+        except UnavailableError as error:
+            return orders.Checked(order.ticket, (str(error),))
+        return orders.Checked(order.ticket, spared=tuple(spared))
 
     def _owns_unmarked(self, order: orders.CollectGarbage) -> bool:
         """A user may empty a private run's folder, and put another old run's files in it."""
@@ -452,10 +456,12 @@ class Agent:
         return False
 
     async def _list_runs(self, ticket: int) -> None:
-        names = []
-        with suppress(OSError, UnavailableError):
+        try:
             names = await self._in_folder("", lambda folder: place_of(folder).names())
-        self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
+        except (OSError, UnavailableError) as error:
+            self._tell_leader(orders.Failed(ticket, "resource", str(error)))
+        else:
+            self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
 
     async def _note_lease(self, order: orders.NoteLease) -> None:
         note = partial(order.owner.note_if_mounted, self._settings.shard_folder(""), order.number)

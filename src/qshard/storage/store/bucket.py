@@ -79,20 +79,20 @@ class Bucket:
                     raise
                 if not any(map(self._answers, others)):
                     raise
-            if key in self._rotten and self._rotten[key] == self._listed_etag(key):
+            if key in self._rotten and self._rotten[key] == self.listed_etag(key):
                 break
             self.pause(attempt)
             tries = 1
-        etag = self._rotten[key] = self._listed_etag(key)
+        etag = self._rotten[key] = self.listed_etag(key)
         return Stored(b"", etag)
 
     def was_rotten(self, key: str) -> bool:
         return key in self._rotten
 
-    def put(self, key: str, data: bytes | bytearray) -> None:
+    def put(self, key: str, data: bytes | bytearray, tries: int = TRIES) -> None:
         """Store an object. It may land again later, so a key must always get the same data."""
         with disk_access("write", self.locate(key)):
-            self._repeat("put_object", Key=self._prefix + key, Body=data)
+            self._repeat("put_object", tries, Key=self._prefix + key, Body=data)
 
     def swap(self, key: str, data: bytes, etag: str | None, tries: int = TRIES) -> str | None:
         """Replace the object that has this ETag, or with None create it. Return the new ETag.
@@ -131,13 +131,21 @@ class Bucket:
             self._repeat("delete_object", Key=self._prefix + key)
 
     def delete_all(self, folder: str) -> None:
-        """Remove all objects under `folder/`, with one request for each page of their listing."""
+        """Remove all objects under `folder/`, with one request for each page of their listing.
+
+        What that request leaves is removed key by key, since older servers refuse its checksum.
+        """
         for page in self._pages(folder):
-            if keys := [{"Key": each["Key"]} for each in page.get("Contents", ())]:
-                with disk_access("remove", self.locate(folder)):
-                    reply = self._repeat("delete_objects", Delete={"Objects": keys, "Quiet": True})
-                    for error in reply.get("Errors", ()):
-                        raise RequestError(error["Message"])
+            left = [{"Key": each["Key"]} for each in page.get("Contents", ())]
+            with disk_access("remove", self.locate(folder)):
+                try:
+                    request = {"Objects": left, "Quiet": True}
+                    left = left and self._repeat("delete_objects", Delete=request).get("Errors", [])
+                except RequestError as error:
+                    if sort_failure(error) != "refused":
+                        raise
+                for each in left:
+                    self._repeat("delete_object", Key=each["Key"])
 
     def locate(self, key: str) -> str:
         return f"{self.url}/{key}"
@@ -184,7 +192,7 @@ class Bucket:
             return False
         return True
 
-    def _listed_etag(self, key: str) -> str:
+    def listed_etag(self, key: str) -> str:
         """Find an object's ETag without reading it. It is empty if the listing has none."""
         with disk_access("list", self.locate(key)):
             page = self._repeat("list_objects_v2", Prefix=self._prefix + key)

@@ -1,13 +1,18 @@
 """A store's ledger in a bucket. `docs/internals/formats.md` lists the keys."""
 
+import hashlib
+import os
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from qshard.faults import Where, fault_point
-from qshard.storage.disk import disk_access
+from qshard.storage.disk import disk_access, is_full_disk
 from qshard.storage.envelope import DAMAGED, is_intact
 from qshard.storage.ledger import (
+    LEASE_LOG,
     NESTED,
     NO_COPY,
     OTHER_IS_INTACT,
@@ -18,9 +23,14 @@ from qshard.storage.ledger import (
     is_name,
 )
 from qshard.storage.store.bucket import Bucket
+from qshard.storage.store.folder import RESERVE_BYTES, RESERVE_FILE
 from qshard.storage.store.head import CLOSED, COPY, HEAD, Head
 
+T = TypeVar("T")
+
 _HASH_DIGITS = 64
+_TRIES_OF_AN_OBJECT = 7
+"""An import or a return to an audit writes thousands in a row."""
 
 
 class BucketLog:
@@ -48,7 +58,7 @@ class BucketLog:
         with disk_access("write", self.locate(number)):
             fault_point("ledger.writing", **where)
             fault_point("ledger.placing", **where)
-            if is_placed := self._head.append(number, data):
+            if is_placed := self._with_reserve(partial(self._head.append, number, data)):
                 fault_point("ledger.written", **where)
         return is_placed
 
@@ -59,7 +69,7 @@ class BucketLog:
 
     def put(self, name: str, data: bytes, twice: bool = False) -> None:
         for key in self._keys_of(name)[: 1 + twice]:
-            self._bucket.put(key, data)
+            self._with_reserve(partial(self._bucket.put, key, data, _TRIES_OF_AN_OBJECT))
         if self._head.is_closed():
             self.discard(name)
             raise UnavailableError(f"cannot write {self.locate(name)}: its run has been deleted")
@@ -128,6 +138,16 @@ class BucketLog:
             return self._head.locate(item)
         return self._bucket.locate(self._keys_of(item)[0])
 
+    def _with_reserve(self, write: Callable[[], T]) -> T:
+        """Make a write. If the bucket is full, repeat it in the reserve's room."""
+        try:
+            return write()
+        except UnavailableError as error:
+            if not is_full_disk(error):
+                raise
+        self._bucket.delete(RESERVE_FILE)
+        return write()
+
     def _keys_of(self, name: str) -> tuple[str, str]:
         key = f"{self._objects}/{checked_name(name)}"
         return key, f"{key}.copy"
@@ -144,7 +164,7 @@ class BucketStore:
     high_water_file: Path | None = None
 
     def __init__(self, bucket: Bucket, identity: str) -> None:
-        self._bucket, self._identity = bucket, identity
+        self._bucket, self._identity, self._label = bucket, identity, f"{identity}\n".encode()
         self._newest: dict[str, tuple[list[str], int]] = {}
         """For each name, the ETags of its head and copy, and its newest entry's number then."""
 
@@ -181,11 +201,25 @@ class BucketStore:
         """Do nothing, since the connections belong to the process."""
 
     def read_label(self) -> str | None:
-        stored = self._bucket.get(STORE_LABEL)
-        return stored.data.decode(errors="replace").strip() if stored else None
+        """A rotten label is written again, if its ETag shows that it was this cluster's."""
+        stored = self._bucket.get_beside(STORE_LABEL, f"cluster/{LEASE_LOG}/{HEAD}")
+        if not stored or stored.data or not self._bucket.was_rotten(STORE_LABEL):
+            return stored.data.decode(errors="replace").strip() if stored else None
+        if stored.etag.strip('"') != hashlib.md5(self._label, usedforsecurity=False).hexdigest():
+            raise UnavailableError(
+                f"cannot read {self._bucket.locate(STORE_LABEL)}. If that lasts, put the cluster "
+                "file's `identity` in it"
+            )
+        self._bucket.swap(STORE_LABEL, self._label, stored.etag)
+        return self._identity
+
+    def keep_reserve(self) -> None:
+        """Set the ledger's room aside, if it is not. Raises `UnavailableError` if it is lacking."""
+        if not self._bucket.listed_etag(RESERVE_FILE):
+            self._bucket.put(RESERVE_FILE, os.urandom(RESERVE_BYTES))
 
     def write_label(self) -> None:
-        self._bucket.swap(STORE_LABEL, f"{self._identity}\n".encode(), None)
+        self._bucket.swap(STORE_LABEL, self._label, None)
 
     def require_atomic_writes(self) -> None:
         self._bucket.require_atomic_writes()

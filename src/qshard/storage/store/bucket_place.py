@@ -5,14 +5,13 @@ So there is no multipart upload, whose parts would be billed unseen if its write
 
 import errno
 import itertools
-import logging
 import os
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from io import RawIOBase
 from typing import TYPE_CHECKING, TypeVar
@@ -34,8 +33,6 @@ _PROGRESS_S = 0.1
 _PATIENCES_OF_A_WRITE = 4
 """Giving a write up costs the work that it was to save. A read is only made again."""
 
-log = logging.getLogger(__name__)
-
 
 class BucketPlace:
     """A `FilePlace` in a bucket. A file is given up once no piece has moved for `patience_s`."""
@@ -56,7 +53,8 @@ class BucketPlace:
             yield
         except UnavailableError as error:
             if sort_failure(error) == "full":
-                self.remove()
+                with suppress(UnavailableError):
+                    self.remove()
             raise
 
     @contextmanager
@@ -98,10 +96,8 @@ class BucketPlace:
             return _result_of(requests.begin(self._bucket.folders, self._key), on_progress)
 
     def remove(self) -> None:
-        try:
-            self._bucket.delete_all(self._key)
-        except UnavailableError as error:
-            log.warning("leaves old amplitudes for later: %s", error)
+        with _Requests(self._bucket, self._patience_s) as requests:
+            requests.begin(self._bucket.delete_all, self._key).result()
 
     def remove_if_empty(self) -> None:
         """Do nothing, since a bucket has no empty folders."""

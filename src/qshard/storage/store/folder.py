@@ -17,7 +17,13 @@ from qshard.storage.disk import (
     sync_folder,
     write_new_file,
 )
-from qshard.storage.ledger import NESTED, STORE_LABEL, UnavailableError, checked_name
+from qshard.storage.ledger import (
+    NESTED,
+    STORE_LABEL,
+    UnavailableError,
+    UnreadableError,
+    checked_name,
+)
 
 T = TypeVar("T")
 
@@ -50,6 +56,13 @@ class _MountedLog(DirectoryLog):
         if (found := super().get(name)) is None:
             self._require_store()
         return found
+
+    def _read_twice(self, item: int | str, path: Path) -> tuple[bytes | None, str | None]:
+        try:
+            return super()._read_twice(item, path)
+        except UnreadableError:
+            self._require_store()  # A network's file system reports an outage as bad data.
+            raise
 
     def nested(self, identity: str) -> "_MountedLog":
         return _MountedLog(self._folder / checked_name(NESTED + identity), self._store)
