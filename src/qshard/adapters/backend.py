@@ -31,6 +31,7 @@ _SERIES_NUMBERS = 1 << 21
 """The amplitudes, shots and gates of all its requests. This bounds a retry, and the reply."""
 
 _lock = threading.Lock()
+"""Guards the connections. No request holds it, since one may wait in a queue for weeks."""
 _connections: dict[tuple[Path | None, bytes], Connection] = {}
 """By the cluster file's place and content."""
 
@@ -128,8 +129,9 @@ class AdapterBackend:
         for first in range(0, len(requests), together):
             part = tuple(requests[first : first + together])
             with _lock:
-                session = self._connection().session(problem, self._options)
-                outcome = session.request(RequestSeries(part) if part[1:] else part[0]).outcome
+                connection = self._connection()
+            session = connection.session(problem, self._options)
+            outcome = session.request(RequestSeries(part) if part[1:] else part[0]).outcome
             yield from outcome.parts or [outcome]
 
     def _connection(self) -> Connection:

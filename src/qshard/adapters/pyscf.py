@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pyscf import ao2mo, fci, gto
 from scipy.sparse.csgraph import connected_components
 
-from qshard.adapters.pyscf_exact import exact_states
+from qshard.adapters.pyscf_exact import exact_states, has_complex_integrals
 from qshard.adapters.pyscf_target import Wishes, memory_limit, with_target_of
 from qshard.adapters.pyscf_vectors import CiVector, StateWithoutMatrix, for_arrays_only, state_of
 from qshard.api.analysis import analyze
@@ -32,7 +32,7 @@ from qshard.chemistry.ansatz.jastrow import rotate_real_orbitals
 from qshard.chemistry.orbital_matching import transform_indices
 from qshard.chemistry.pyscf_densities import DensitySolver, MeasuredState, ordered
 from qshard.chemistry.pyscf_integrals import without_noise
-from qshard.chemistry.states.pyscf_labels import electrons_of
+from qshard.chemistry.states.pyscf_labels import electrons_of, fixed_multiplicity
 from qshard.cluster.protocol.options import Options, check_schedule
 from qshard.errors import InputError
 from qshard.model.numbers import number_array
@@ -80,6 +80,8 @@ class FciSolver(DensitySolver):
         self.ansatz = completed(AnsatzSettings, ansatz, {"name": "adapt"})
         self.steps, self.spin_penalty = steps, spin_penalty
         self._last: TrainedState | None = None
+        self._asked: tuple[object, str] | None = None
+        """The last `kernel`'s electrons and spin, and its `wfnsym`."""
         cluster, options = resources.get("cluster"), replace(options_of(resources), threads=None)
         self._stays_here = cluster is None and options in (Options(), Options(ranks=1))
         self._owns_connection = not isinstance(cluster, Connection)
@@ -130,6 +132,7 @@ class FciSolver(DensitySolver):
         ci0 = ci0[0] if isinstance(ci0, list | tuple) else ci0
         given = state_of(ci0)
         molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
+        self._asked = self._sector_of(molecule), str(wishes.wfnsym)
         start = (
             given.molecule if given else self._last_exact if isinstance(ci0, MeasuredState) else ci0
         )
@@ -163,15 +166,22 @@ class FciSolver(DensitySolver):
         """Serve CASSCF's inner iterations: a few steps on the last circuit, or a rough search."""
         earlier = state_of(ci0[0] if isinstance(ci0, list | tuple) else ci0) or self._last
         wishes = Wishes.of(self, keywords)
-        if self._last_exact and self._last_exact.orbitals == norb:
-            molecule = _like(self._last_exact, self._molecule(h1e, eri, norb, nelec, ecore, wishes))
-            return self._exact_answer(molecule, wishes.nroots, nelec, True)
-        is_alike = earlier and (earlier.molecule.orbitals, earlier.count) == (norb, wishes.nroots)
+        molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
+        sector, wfnsym = self._asked or (None, None)
+        is_same = sector == self._sector_of(molecule) and str(wishes.wfnsym) in (wfnsym, "None")
+        if is_same and self._last_exact:
+            return self._exact_answer(_like(self._last_exact, molecule), wishes.nroots, nelec, True)
+        old = earlier and (
+            earlier.molecule.orbitals,
+            sum(earlier.molecule.electrons),
+            earlier.count,
+        )
+        is_alike = is_same and old == (norb, sum(molecule.electrons), wishes.nroots)
         if not (earlier and is_alike and len(earlier.params)):
             # PySCF's classes for several states override `kernel`, and expect this one's answer.
             return FciSolver.kernel(self, h1e, eri, norb, nelec, ci0, ecore=ecore, **keywords)
         self._call_memory = memory_limit(keywords, self.max_memory != self._usual_memory)
-        molecule = _like(earlier.molecule, self._molecule(h1e, eri, norb, nelec, ecore, wishes))
+        molecule = _like(earlier.molecule, molecule)
         if earlier.starts:
             states = followed_states(self._search(molecule), molecule, earlier)
         else:
@@ -270,8 +280,17 @@ class FciSolver(DensitySolver):
             raise InputError(
                 f"qshard's solver finds from 1 to {MOST_STATES} states, in restricted orbitals"
             )
-        one, two = np.asarray(h1e), ao2mo.restore(1, eri, norb)
+        one, two = number_array(h1e, "h1e"), number_array(eri, "eri")
+        if two.size != norb**4:  # PySCF unpacks only doubles.
+            if np.iscomplexobj(two):
+                raise InputError(f"complex integrals eri cannot be packed. Give all {norb}^4")
+            two = ao2mo.restore(1, np.ascontiguousarray(two), norb)
+        two = two.reshape((norb,) * 4)
         return without_noise(float(ecore), one[None], two[None], electrons_of(self, nelec))
+
+    def _sector_of(self, molecule: Molecule) -> tuple[object, ...]:
+        spin = fixed_multiplicity(self, molecule), bool(self.spin_penalty)
+        return molecule.orbitals, molecule.electrons, *spin
 
     def _answer(self, states: list[TrainedState], nelec: Any) -> tuple[Any, Any]:
         energies = np.array([state.energy for state in states])
@@ -284,7 +303,8 @@ class FciSolver(DensitySolver):
             return super()._measured(ci, with_spins=with_spins)
         subject, order = (state.circuit, None, state.params), self.ansatz.spin_order
         again = partial(analyze, *subject, spin_order=order, **self._resources)
-        return measured_state(state.analysis, again if with_spins else None)
+        is_complex = has_complex_integrals(state.molecule)
+        return measured_state(state.analysis, again if with_spins else None, is_complex=is_complex)
 
     def _exact_answer(
         self, molecule: Molecule, count: int, nelec: Any, is_rough: bool
@@ -292,7 +312,13 @@ class FciSolver(DensitySolver):
         question = resolve(molecule, count, is_search=True, any_spin=True)
         searched = cast(Molecule, question.system)
         tolerance = _ROUGH_RESIDUAL * molecule.energy_unit if is_rough else None
-        as_matrix = self._lack_of_room(molecule, nelec) or partial(self._at_sz, searched, nelec)
+        cause = self._lack_of_room(molecule, nelec)
+        if has_complex_integrals(molecule):
+            self._has_state_without_matrix, cause = (
+                True,
+                "it must be real, and so must the integrals",
+            )
+        as_matrix = cause or partial(self._at_sz, searched, nelec)
         energies, vectors = exact_states(question, tolerance, self._resources, as_matrix)
         self._last_exact, self.converged = molecule, True
         return (np.array(energies), vectors) if count > 1 else (np.float64(energies[0]), vectors[0])

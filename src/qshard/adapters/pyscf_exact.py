@@ -2,7 +2,9 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, cast
+
+import numpy as np
 
 from qshard.api.analysis import analyze
 from qshard.api.ci_matrix import ci_matrix
@@ -14,7 +16,13 @@ from qshard.api.search_results import wanted_states
 from qshard.api.search_runs import start_search
 from qshard.api.wanted import Question
 from qshard.arrays import Numbers
+from qshard.chemistry import Molecule
 from qshard.errors import QshardError
+
+
+def has_complex_integrals(molecule: Molecule) -> bool:
+    """Tell whether the imaginary parts of its density matrices count."""
+    return bool(np.imag(molecule.one_body).any() or np.imag(molecule.two_body).any())
 
 
 def exact_states(
@@ -36,11 +44,14 @@ def exact_states(
             raise QshardError(f"the search for the exact states is {status.state}")
         end, vectors = connection.client.snapshot(events.run), list[Any]()
         question.require_enough([*wanted_states(connection, options, end, question)])
+        is_complex = has_complex_integrals(cast(Molecule, question.system))
         for index in range(question.states):
             own: Any = {**resources, "run": end, "state": index, "storage": None, "layout": None}
             found = analyze(density_matrices=True, largest=0, **own)
             if isinstance(as_matrix, str):
-                vectors.append(measured_state(found, partial(analyze, **own), as_matrix))
+                vectors.append(
+                    measured_state(found, partial(analyze, **own), as_matrix, is_complex)
+                )
             else:
                 vectors.append(measured_state(found).beside(as_matrix(ci_matrix(**own))))
     return [*status.energies], vectors

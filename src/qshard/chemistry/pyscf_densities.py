@@ -6,7 +6,7 @@ from typing import Any, NoReturn, cast
 import numpy as np
 from pyscf import fci
 
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Numbers
 from qshard.chemistry.orbital_matching import transform_indices
 from qshard.errors import RefusedError
 
@@ -33,19 +33,19 @@ class WithoutMatrix:
 
 @dataclass(frozen=True, eq=False)
 class MeasuredState(WithoutMatrix):
-    """A state's real density matrices, in PySCF's order."""
+    """A state's density matrices, in PySCF's order. They are real if its integrals are."""
 
-    one: Floats
-    two: Floats
+    one: Numbers
+    two: Numbers
     """Both are summed over spin."""
-    excess: Floats
+    excess: Numbers
     """The one-particle matrix of the up spins, less that of the down spins."""
     spin_squared: float
     cause: str = ""
 
     def rotated(self, u: Floats) -> "MeasuredState":
         """Return the same state over the orbitals that are the columns of `u`."""
-        one, two, excess = (transform_indices(x, u).real for x in (self.one, self.two, self.excess))
+        one, two, excess = (transform_indices(x, u) for x in (self.one, self.two, self.excess))
         return replace(self, one=one, two=two, excess=excess)
 
     def beside(self, matrix: Floats) -> "MeasuredVector":
@@ -66,7 +66,7 @@ class DensitySolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
 
     def make_rdm1(
         self, fcivec: Any, norb: Any = None, nelec: Any = None, link_index: Any = None
-    ) -> Floats:
+    ) -> Numbers:
         """Return the one-particle matrix, summed over spin."""
         if found := self._measured(fcivec, with_spins=False):
             return found.one.copy()
@@ -76,7 +76,7 @@ class DensitySolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         """Return the one-particle matrices of the alpha and of the beta electrons."""
         if found := self._measured(fcivec, with_spins=True):
             alpha, beta = fci.addons._unpack_nelec(nelec, self.spin)
-            own = round(np.trace(found.excess))
+            own = round(np.trace(found.excess).real)
             excess = found.excess * ((alpha - beta) / own if own else 1)  # It grows as Sz does.
             return (found.one + excess) / 2, (found.one - excess) / 2
         return super().make_rdm1s(fcivec, norb, nelec, link_index)
@@ -88,8 +88,8 @@ class DensitySolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         nelec: Any = None,
         link_index: Any = None,
         reorder: bool = True,
-    ) -> tuple[Floats, Floats]:
-        """Return the matrices summed over spin. Real integrals see only these real parts."""
+    ) -> tuple[Numbers, Numbers]:
+        """Return the matrices summed over spin. For real integrals they are the real parts."""
         if found := self._measured(fcivec, with_spins=False):
             return ordered(found.one.copy(), found.two.copy(), reorder)
         return super().make_rdm12(fcivec, norb, nelec, link_index, reorder)  # type: ignore[no-any-return]

@@ -40,7 +40,7 @@ def with_dipole_about_zero(basis: OrbitalBasis) -> OrbitalBasis:
     if not (basis.mole and (stored := basis.dipole) and has_pyscf()):
         return basis
     with single_threaded_pyscf("a dipole") as pyscf:
-        system = pyscf.M(**basis.mole, verbose=0)
+        system = pyscf.M(**basis.mole | {"spin": None}, verbose=0)
         if basis.mo_coeff.shape[-2] == system.nao:
             kinds = [(_positions(system), 2 if basis.mo_coeff.ndim == 2 else 1)]
         else:
@@ -81,6 +81,11 @@ def _dipole(basis: OrbitalBasis, system: Any, positions: Numbers, filling: int) 
     return Dipole(nuclei - filling * frozen, -active.conj().mT @ positions @ active)
 
 
+def _missing_electrons(system: Any) -> int:
+    """Count those that setting `nelectron` or `nelec` has taken away, beyond the charge."""
+    return int(system.tot_electrons() - system.nelectron)
+
+
 def _with_dipole(
     basis: OrbitalBasis, system: Any, positions: Numbers, filling: int
 ) -> OrbitalBasis:
@@ -93,7 +98,7 @@ def _with_dipole(
         "ecp": system._ecp,
         "pseudo": system._pseudo,
         "cart": system.cart,
-        "charge": system.charge,
+        "charge": system.charge + _missing_electrons(system),
         "spin": system.spin,
     }
     plain = msgspec.to_builtins(keywords, enc_hook=lambda array: array.tolist(), order="sorted")

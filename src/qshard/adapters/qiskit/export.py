@@ -13,7 +13,8 @@ from qshard.api.analysis import Analysis
 from qshard.api.connection import Cluster, connected
 from qshard.api.meaning import meaning_of
 from qshard.api.named_states import StateLike, load_states
-from qshard.api.spin_order import order_of_states
+from qshard.api.run_states import StateSource
+from qshard.api.spin_order import DoubtfulOrderError, order_of_states
 from qshard.chemistry import SpinOrder, qubit_map
 from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.cluster.protocol.options import Options
@@ -40,7 +41,7 @@ def to_qiskit(
     if source.stored:
         raise InputError("that state is a stored vector, which no circuit makes")
     circuit = source.problem.circuit.bind(source.params)
-    if spin_order and (own := order_of_states([source], None)) != checked_order(spin_order):
+    if spin_order and (own := _own_order(source)) != checked_order(spin_order):
         modes = _modes_of(source.problem)
         places = [*_places(modes, own, spin_order), *range(modes, circuit.qubits)]
         circuit = with_modes_moved(circuit, places)
@@ -69,6 +70,17 @@ def to_bit_array(analysis: Analysis) -> BitArray:
     seen = extract_bits(np.array([*analysis.counts]), order).tolist()
     counts = dict(zip(seen, analysis.counts.values(), strict=True))
     return BitArray.from_counts(counts, num_bits=analysis.qubits)
+
+
+def _own_order(source: StateSource) -> SpinOrder:
+    try:
+        return order_of_states([source], None)
+    except DoubtfulOrderError:
+        raise InputError(
+            "the circuit seems to be in blocked spin order, but does not say so, and spin_order "
+            'is here the order that you want. Give circuit.with_spin_order("blocked") or '
+            '"interleaved" for its own, or leave spin_order out to keep its qubits as they are'
+        ) from None
 
 
 def _modes_of(problem: Problem) -> int:

@@ -7,12 +7,14 @@ ends, and a process that is forked at that moment waits for this lock for ever.
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 from qiskit.primitives import PrimitiveJob
 
-_threads = cache(ThreadPoolExecutor)
+_MOST_THREADS = 1 << 16
+"""They start only when needed. Jobs that wait in a cluster's queue must hold up no other."""
+_threads = cache(partial(ThreadPoolExecutor, _MOST_THREADS))
 os.register_at_fork(after_in_child=_threads.cache_clear)
 
 
