@@ -9,5 +9,5 @@ import lazy_loader
 import qshard.fork_guard
 import qshard.import_time  # noqa: F401
 
-__version__ = "0.5.0"
+__version__ = "0.5.1.dev1"
 __getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)
