@@ -56,14 +56,15 @@ def _by_miller(
     reach: _Number, large: _Number, add: Callable[[Sequence[_Number]], _Number], is_imaginary: bool
 ) -> list[_Number]:
     """Compute the c[k], which are Bessel's functions, from a high order downwards."""
-    values, sign = [0 * large, large / large], 1 if is_imaginary else -1
+    values: list[_Number] = [0 * large, large / large]
+    sign = 1 if is_imaginary else -1
     for order in range(int(abs(float(reach)) + 10 * math.sqrt(abs(reach))) + 40, 0, -1):
         values.append(2 * order / reach * values[-1] + sign * values[-2])
         if abs(values[-1]) > large:
             values = [each / large for each in values]
-    first, *others = reversed(values)
-    total = first + 2 * add(others if is_imaginary else others[1::2])
-    signs = (-1, 1, -1, 1) if is_imaginary else (-1, -1, 1, 1)
+    first, others = values[-1], values[-2::-1]
+    total: _Number = first + 2 * add(others if is_imaginary else others[1::2])
+    signs: tuple[int, ...] = (-1, 1, -1, 1) if is_imaginary else (-1, -1, 1, 1)
     return [first / total, *(2 * signs[k % 4] * each / total for k, each in enumerate(others))]
 
 
