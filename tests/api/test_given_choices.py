@@ -59,3 +59,16 @@ def test_an_entry_of_a_basis_is_used(key, atom):
 def test_an_entry_that_suits_no_atom_is_refused(key):
     with pytest.raises(InputError, match="no element and no atom"):
         functions("H(1) 0 0 0.75", {"default": "sto-3g", key: "6-31g"})
+
+
+@pytest.mark.parametrize(
+    ("space", "irrep", "is_saddle"),
+    [((6, 4), None, True), ((6, 4), "A1", False), ((4, 4), None, False)],
+)
+@pytest.mark.parametrize("call", [qshard.exact, qshard.solve])
+def test_a_saddle_is_not_called_converged(call, space, irrep, is_saddle, cluster, tmp_path):
+    molecule = qshard.load_molecule(WATER, basis="6-31g", active_space=space, irrep=irrep)
+    for _ in range(2):
+        found = call(molecule, optimize_orbitals=True, run=tmp_path, cluster=cluster)
+        assert found.status.converged and found.nuclear_gradient is not None
+        assert found.converged != is_saddle and ("saddle" in (found.doubt or "")) == is_saddle

@@ -48,7 +48,9 @@ def test_a_geometry_leaves_the_saddle(
     molecule = qshard.load_molecule(atoms, basis="6-31g", active_space=space, **choices)
     where = {"run": tmp_path, "cluster": cluster, "threads": 1}
     found = qshard.solve(molecule, states=states, optimize_orbitals=True, **where)
-    assert found.converged and choices.get("irrep", "") in found.state
+    breaks_symmetry = is_small and states == 2  # PySCF then finds 3 mHa more without the group.
+    assert found.status.converged and choices.get("irrep", "") in found.state
+    assert "saddle" in found.doubt if breaks_symmetry else found.converged
     saddle = held_by_symmetry(atoms, space, states, choices.get("spin", 0))
     assert found.energies.mean() < saddle - gain
     monkeypatch.delattr(relaxation, "stable_order")

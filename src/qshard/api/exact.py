@@ -13,7 +13,7 @@ from qshard.api.inputs import read_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
 from qshard.api.relaxed_search import checked_weights, relaxing_start
-from qshard.api.relaxed_solution import any_nuclear_gradient, in_final_orbitals
+from qshard.api.relaxed_solution import any_nuclear_gradient, in_final_orbitals, saddle_doubt
 from qshard.api.run_states import ResultAtStep, RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.same_target import has_target
@@ -62,7 +62,7 @@ class ExactStates(ResultAtStep, frozen=True, eq=False):
     applications: int
     """Of H to a vector. Each is one step of the run, and so is each move of the orbitals."""
     converged: bool
-    """False if the run reached its `steps` first. The last energy, if any, is an upper bound."""
+    """False with a `doubt`, or if the run reached its `steps`. The last energy is then a bound."""
     state: str | None
     """What was asked for, such as "singlet of symmetry A1"."""
     run: str
@@ -73,6 +73,8 @@ class ExactStates(ResultAtStep, frozen=True, eq=False):
     """The core and active orbitals, as columns."""
     nuclear_gradient: Floats | None = None
     """Of the states' weighted energy, with a row for each atom, in hartree a bohr."""
+    doubt: str | None = None
+    """Why a search that has ended is not `converged`: its orbitals are at a saddle."""
 
     def __getitem__(self, state: int) -> RunState:
         return RunState(self.snapshot or self.run, range(len(self.energies))[state])
@@ -313,8 +315,12 @@ def _with_orbitals(
 ) -> ExactStates:
     assert relaxed.search and relaxed.search.weights
     basis = orbitals_of(relaxed)
+    if doubt := saddle_doubt(relaxed) if found.converged else None:
+        log.warning("warning: the run has not converged to a minimum: %s.", doubt)
     return replace(
         found,
+        converged=found.converged and not doubt,
+        doubt=doubt,
         weights=[*relaxed.search.weights],
         mo_coeff=basis.mo_coeff if basis else None,
         nuclear_gradient=any_nuclear_gradient(run, basis, resources) if found.converged else None,

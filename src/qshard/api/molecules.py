@@ -22,7 +22,7 @@ from qshard.api.connection import Resources, log, run_name, started
 from qshard.api.exact_yardstick import ExactYardstick
 from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
-from qshard.api.orbitals import orbitals_of, with_orbitals
+from qshard.api.orbitals import ORBITAL_SADDLE, orbitals_of, with_orbitals
 from qshard.api.pools import with_pool
 from qshard.api.relaxation import (
     RELAXING_TOLERANCES,
@@ -30,7 +30,7 @@ from qshard.api.relaxation import (
     with_common_symmetry,
     with_relaxation,
 )
-from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
+from qshard.api.relaxed_solution import in_final_orbitals, judged_in_orbitals, saddle_doubt
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.same_target import PARITIES, has_target, with_target
 from qshard.api.sameness import in_orbitals_of, is_unseen, relaxation_differences, require_same
@@ -329,6 +329,7 @@ def solve(  # type: ignore[misc]
             problem = with_request(plain := replace(problem, notes=problem.notes | places), system)
             if entry and damage:
                 candidates = [problem, plain, *_as_releases_made_it(bare, basis, recipes)]
+                candidates += map(_without_saddle, (problem, plain))
                 problem = _with_stored_bytes(run, entry.spec.problem, candidates, damage)
                 notes = ChemistryNotes.of(problem)
                 start, total = (
@@ -345,6 +346,7 @@ def solve(  # type: ignore[misc]
         if relaxes or has_starts:  # The yardstick needs the final orbitals.
             outcome = follow(connection, events, on_step)
             question = in_final_orbitals(question, client.result(client.snapshot(events.run))[0])
+        saddle = saddle_doubt(earlier or problem)
         if relaxes or codec.encode(basis) == codec.encode(orbitals_of(earlier or problem)):
             basis = None  # The run's own orbitals serve.
         resources["cluster"] = connection
@@ -352,7 +354,9 @@ def solve(  # type: ignore[misc]
         if has_starts:
             end = client.snapshot(events.run)
             found = solution_of_several(connection, end, question, basis, exact, resources)
-            return (with_nuclear_gradient(found, end, resources) if relaxes else found)._at(end)
+            return (judged_in_orbitals(found, end, saddle, resources) if relaxes else found)._at(
+                end
+            )
         on_ranks = ExactYardstick(connection, options, exact)
         with closing(
             PendingYardstick(client, events.run, notes, question, exact, on_ranks)
@@ -363,7 +367,7 @@ def solve(  # type: ignore[misc]
         energies = None if notes.exact_energy is None else [notes.exact_energy]
         solution = solution_from(question, notes, outcome, [analysis], energies)
         solution = replace(solution, run=end.name)
-        solution = with_nuclear_gradient(solution, end, resources) if relaxes else solution
+        solution = judged_in_orbitals(solution, end, saddle, resources) if relaxes else solution
         return (as_one_of_several(solution) if states else solution)._at(end)
 
 
@@ -378,6 +382,11 @@ def _as_releases_made_it(
     older = replace(notes, is_judged_as_asked=False, warm_start_source=None, state=state)
     for recipe in recipes:
         yield replace(problem, notes=replace(older, recipe=recipe).stored())
+
+
+def _without_saddle(problem: Problem) -> Problem:
+    """Leave out the note that releases up to 0.5.0 did not write."""
+    return replace(problem, notes={k: x for k, x in problem.notes.items() if k != ORBITAL_SADDLE})
 
 
 def _with_stored_bytes(

@@ -19,6 +19,8 @@ ALL_ORBITALS = "all_orbitals"
 ORBITAL_ORDER = "orbital_order"
 """The note on how such a run's orbitals changed places. It is null if labelled ones stayed, and
 absent in runs of 0.4.0, which lack the next note too."""
+ORBITAL_SADDLE = "orbital_saddle"
+"""The note that a symmetry which nobody asked for holds such a run's orbitals at a saddle."""
 ORBITAL_OVERLAP = "orbital_overlap"
 """The note that such a run has if its source's orbitals were turned too: how much of the source's
 active orbitals stayed among the active ones."""

@@ -12,6 +12,7 @@ from qshard.api.orbitals import (
     ALL_ORBITALS,
     ORBITAL_ORDER,
     ORBITAL_OVERLAP,
+    ORBITAL_SADDLE,
     OWN_TERMS,
     noted_orbitals,
     with_orbitals,
@@ -88,13 +89,14 @@ def first_orbitals(
     if target.keeps_reference or is_chosen or _has_orbitals_of(earlier, found):
         return question, found, {ORBITAL_ORDER: "null"}
     if earlier and stored:
-        order, rotation = _stored_choice(earlier, stored, found, molecule.orbitals)
+        order, rotation, is_saddle = _stored_choice(earlier, stored, found, molecule.orbitals)
     else:
-        order, rotation = stable_order(molecule, found, shares, _relaxer)
+        order, rotation, is_saddle = stable_order(molecule, found, shares, _relaxer)
+    saddle = {ORBITAL_SADDLE: "true"} if is_saddle and target.irrep is None else {}
     if given == sorted(order) and (order != given or rotation is not None):
         moved, reordered = in_order(molecule, found, order, rotation)
         if wanted_momentum(moved) is None or first_intruder(moved, question.states) is None:
-            notes = {ORBITAL_ORDER: json.dumps(order)}
+            notes = {ORBITAL_ORDER: json.dumps(order), **saddle}
             if places := [k for k in given if order[k] != k]:
                 log.info(
                     "Orbitals %s change places, since symmetry would hold them at a saddle.", places
@@ -103,7 +105,7 @@ def first_orbitals(
                 log.info("The run sets out from natural orbitals, which lead to a lower minimum.")
                 notes[ORBITAL_OVERLAP] = f"{_overlap(rotation, found.core, molecule.orbitals):.8f}"
             return question._replace(system=in_orbitals_of(earlier, moved)), reordered, notes
-    return question, found, {ORBITAL_ORDER: json.dumps(None if has_labels else given)}
+    return question, found, {ORBITAL_ORDER: json.dumps(None if has_labels else given), **saddle}
 
 
 def _stored_choice(

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from qshard.api.casscf import STATIONARY_ORBITALS, gradient_of_run
 from qshard.api.connection import Resources, log
-from qshard.api.orbitals import orbitals_of
+from qshard.api.orbitals import ORBITAL_SADDLE, orbitals_of
 from qshard.api.solution import Solution
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
@@ -37,13 +37,28 @@ def in_final_orbitals(question: Question, problem: Problem) -> Question:
     return question._replace(system=molecule)
 
 
-def with_nuclear_gradient(solution: Solution, run: RunSnapshot, resources: Resources) -> Solution:
-    """Doubt a solution whose orbitals are not stationary. Give any other its gradient."""
+def saddle_doubt(problem: Problem) -> str | None:
+    """Say so if a run's orbitals were found to relax to a saddle."""
+    if ORBITAL_SADDLE not in problem.notes:
+        return None
+    return (
+        "the point group holds its orbitals at a saddle, and ones of less symmetry have a lower "
+        "energy. Choose another active space, or give --irrep to ask for the symmetric state"
+    )
+
+
+def judged_in_orbitals(
+    solution: Solution, run: RunSnapshot, saddle: str | None, resources: Resources
+) -> Solution:
+    """Doubt a solution whose orbitals are at no minimum. Give a stationary one its gradient."""
     orbitals = run.entry.manifest and run.entry.manifest.orbitals
     if orbitals and solution.status.converged and orbitals.gradient_norm >= STATIONARY_ORBITALS:
         doubt = f"the gradient by its orbitals is still {orbitals.gradient_norm:.1e}"
         log.warning("warning: the run has not converged: %s.", doubt)
         return replace(solution, converged=False, doubt=solution.doubt or doubt)
+    if saddle and solution.status.converged:
+        log.warning("warning: the run has not converged to a minimum: %s.", saddle)
+        solution = replace(solution, converged=False, doubt=solution.doubt or saddle)
     gradient = any_nuclear_gradient(run, solution.orbital_basis, resources)
     return replace(solution, nuclear_gradient=gradient)
 

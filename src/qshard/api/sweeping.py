@@ -229,6 +229,7 @@ def _row_of(point: str, run: str, found: Solution | ExactStates | RunStatus) -> 
     status = found if isinstance(found, RunStatus) else found.status
     row = SweepPoint(point, run, status.state, status.step, found.converged, status.energy)
     if isinstance(found, ExactStates):
+        row = replace(row, doubt=found.doubt)
         return replace(row, energies=found.energies, nuclear_gradient=found.nuclear_gradient)
     row = replace(row, energy=found.energy, stalled=status.stalled)
     row = replace(row, params=status.params, spin_order=status.spin_order)

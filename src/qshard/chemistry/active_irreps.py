@@ -20,6 +20,8 @@ from qshard.chemistry.surroundings import AllOrbitals
 from qshard.chemistry.yardsticks import is_exact_quick
 
 _FLAT, _LEAST_GAIN = 1e-4, 1e-5
+_SURELY_FALLING = 1e-3
+"""A curvature that no loosely converged CASSCF explains."""
 _MOST_EXCHANGES = 3
 
 
@@ -49,7 +51,7 @@ def stable_order(
     with single_threaded_pyscf("optimised orbitals") as pyscf:
         field = _mean_field(pyscf, molecule, found)
         if is_exact_quick(molecule):
-            return Rearrangement(_relaxed_order(pyscf, field, molecule, weights, irreps, filled))
+            return _relaxed_order(pyscf, field, molecule, weights, irreps, filled)
         labelled = found._replace(irreps=tuple(irreps.tolist()))
 
         def relaxer_in(order: list[int]) -> Relaxer:
@@ -60,7 +62,7 @@ def stable_order(
 
 def _relaxed_order(
     pyscf: Any, field: Any, molecule: Molecule, weights: Floats, irreps: Ints, filled: Ints
-) -> list[int]:
+) -> Rearrangement:
     """Exchange orbitals for as long as the symmetric CASSCF is at a saddle, and gains by that."""
     best, filling = [*range(len(irreps))], filled.sum(axis=0)
     wanted = None if molecule.target.irrep is None else np.bitwise_xor.reduce(irreps[filling == 1])
@@ -69,7 +71,7 @@ def _relaxed_order(
         cas = _casscf(pyscf, field, molecule, weights, irreps[order], wanted)
         return cas.set(extrasym=irreps[order], mo_coeff=np.eye(len(order))[:, order])
 
-    before, orders = symmetric(best).casci(field.mo_coeff)[0], [best]
+    before, orders, is_saddle = symmetric(best).casci(field.mo_coeff)[0], [best], False
     for _ in range(_MOST_EXCHANGES + 1):
         ends = [(symmetric(order).run(), order) for order in orders]
         cas, order = min(ends, key=lambda end: round(end[0].e_tot - before, 5))
@@ -77,12 +79,14 @@ def _relaxed_order(
             break
         before, best = cas.e_tot, order
         free = _casscf(pyscf, field, molecule, weights, irreps, None)
-        if _least_curvature(free.set(mo_coeff=cas.mo_coeff, ci=cas.ci)) > -_FLAT:
+        curvature = _least_curvature(free.set(mo_coeff=cas.mo_coeff, ci=cas.ci))
+        is_saddle = bool(cas.converged and curvature < -_SURELY_FALLING)
+        if curvature > -_FLAT:
             break
         orders = [np.take(best, x).tolist() for x in _exchanges(cas, irreps[best], filling)]
         if not orders:
             break
-    return best
+    return Rearrangement(best, is_saddle=is_saddle)
 
 
 def _exchanges(cas: Any, irreps: Ints, filling: Ints) -> Iterator[Ints]:

@@ -38,6 +38,8 @@ class Rearrangement(NamedTuple):
     order: list[int]
     rotation: Floats | None = None
     """Turns them before they are ordered. It keeps their irreps, and the reference determinant."""
+    is_saddle: bool = False
+    """Whether a classical CASSCF has found that they still relax to a saddle."""
 
 
 def natural_order(

@@ -130,7 +130,7 @@ def _show(found: "ExactStates", as_json: bool) -> None:
     if found.nuclear_gradient is not None:
         print()
         print_table(gradient_rows(found.nuclear_gradient))
-    if not found.converged:
+    if not found.status.converged:
         print("\nThese have not converged: run the same command with more --steps.")
 
 
