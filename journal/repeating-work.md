@@ -1,5 +1,7 @@
 # Machines repeat each other's work
 
+[A later entry](audit-debts.md) has what changed after 0.5.0: losses during an audit, replans, and who may contradict a commit.
+
 ## The problem
 
 Every check of a step is an invariant, and a processor that computes a derivative wrongly breaks none. 0.4.1 tested each machine that joined a run against the run's

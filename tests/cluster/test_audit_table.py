@@ -83,7 +83,7 @@ def _rows():
     for (number, (kind, defect)), (turn, event) in product(enumerate(kinds), enumerate(EVENTS)):
         if event != "replan" or kind not in ("simulate", "client"):  # No command stops for it.
             seating = [*SEATINGS][(number + turn) % 2]
-            marks = () if (number + turn) % 3 == 0 else pytest.mark.slow
+            marks = () if (number + turn) % 7 == 0 else pytest.mark.slow
             yield pytest.param(kind, defect, seating, event, marks=marks)
 
 

@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -195,7 +196,7 @@ def test_a_simulation_that_fits_only_in_unequal_shares_says_what_is_not_audited(
 def test_a_simulation_that_release_0_5_0_doubted_without_ground_is_computed_again(client, run, arm):
     wanted, _ = simulate(client, run, 10, 2)
     doubt = "work that was repeated came out otherwise: their rehearsals differ. The stored state"
-    stored = Run(RunFolder(run))
+    stored = Run(RunFolder(Path(run)))
     stored.begin_epoch(replace(stored.activity, state="failed", message=doubt))
     stored.note_audit(replace(stored.entry.audit, is_owed=True, doubt=doubt))
     found, heard = simulate(client, run, 10, 2)

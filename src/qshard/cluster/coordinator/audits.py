@@ -7,64 +7,45 @@ journal/repeating-work.md has the other designs that were weighed.
 
 import math
 import time
-from contextlib import suppress
-from copy import copy
-from functools import partial
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.audit_times import TIME_SHARE, AuditTimes
+from qshard.cluster.coordinator.debts import Debts, blamed
+from qshard.cluster.coordinator.debts import OtherPlanNeeded as OtherPlanNeeded
 from qshard.cluster.coordinator.dissent import Dissent
 from qshard.cluster.coordinator.failure import AuditError, DigestMismatchError, Failure
 from qshard.cluster.coordinator.inquiry import Comparison, Inquiry
 from qshard.cluster.coordinator.job import Reason
 from qshard.cluster.coordinator.rank_group import RankGroup, listing
-from qshard.cluster.coordinator.seating import Seats, has_moved, seats_of
+from qshard.cluster.coordinator.seating import has_moved, seats_of
 from qshard.cluster.protocol.events import Notice, NoticeKind
 from qshard.cluster.protocol.orders import Cause
-from qshard.procedures.procedure import Ask, Commit, Procedure
+from qshard.procedures.procedure import Commit
 from qshard.storage.advance import Advance
 from qshard.storage.audit import Audit
 from qshard.storage.history import StoredEvent
-from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry
-from qshard.storage.snapshots import as_computed, entry_at
 from qshard.units import counted
 
 if TYPE_CHECKING:
     from qshard.cluster.coordinator.durable_job import DurableJob
 
-_MOST_DEFERRED = 8
-"""Steps that wait for one audit. Machines that leave more often would cost more than its share."""
 
-
-class OtherPlanNeeded(Exception):
-    """Work is to be repeated that only this earlier plan gives."""
-
-    def __init__(self, plan_hash: str) -> None:
-        super().__init__(plan_hash)
-        self.plan_hash = plan_hash
-
-
-class Audits:
-    """Owns one job's debts and doubts. A debt ends only by a repetition, or by a stored notice."""
+class Audits(Debts):
+    """Decides when one job's debts are paid, and in which seats."""
 
     def __init__(self, job: "DurableJob") -> None:
-        self._job, self._times, self._dissent = job, AuditTimes(), Dissent()
-        self._authors: Seats = {}
-        """Those that computed the last commit, or have repeated it in their place."""
+        super().__init__(job)
+        self._times = AuditTimes()
         self._untested: set[str] = set()
         """Those of the last commit's machines without which it has not been repeated."""
         self._first: RunEntry | None = None
         """This job's first entry with a step of the present plan."""
         self._inquiry: Inquiry | None = None
-        self._differed = ""
-        """The subject of a repetition that has differed once."""
         self._passed: set[str] = set()
         """The subjects that other seats have repeated since the last commit."""
-        self._leavers = 0
-        """The commits since the last audit after which an untested machine has left."""
         self._is_last = self._has_tried = False
         """The second tells whether an audit was made since the last commit, even if in vain."""
 
@@ -74,27 +55,6 @@ class Audits:
         audit = self._audit
         is_open = audit.is_owed or audit.deferred or self._differed or self._is_owed_alone
         return bool(is_open) and not self._job.goal.repair_only
-
-    @property
-    def way_back(self) -> str:
-        """Say how to go on without the work since the last audit."""
-        if self._audit.snapshot:
-            return (
-                f"qshard resume {self._job.run} --from-audit goes on from step {self._audit.step}"
-            )
-        return "Delete the run, and begin it again"
-
-    @property
-    def prover(self) -> Procedure:
-        """The procedure whose proofs test a new machine."""
-        return self._auditor if self._audit.plan else self._job.procedure
-
-    @property
-    def shunned(self) -> set[str]:
-        """The machines to do without while another one is to repeat a lone machine's commit."""
-        author = self._audit.author
-        is_asking = author and self._job.former_seats.keys() == {author}
-        return {author, *self._dissent.exhausted} if is_asking else set()
 
     @property
     def needs_equal_shares(self) -> bool:
@@ -167,11 +127,6 @@ class Audits:
             raise DigestMismatchError(
                 f"the work up to step {self._job.step} came out otherwise, as {result}"
             )
-
-    async def doubt(self, finding: str, blame: str, culprit: str = "") -> NoReturn:
-        """Record that the work since the last audit is in doubt, and end the job."""
-        await self._store_doubt(finding, blame)
-        raise AuditError(self._audit.doubt, culprit)
 
     async def defer_for_leavers(self, commit: Commit, group: RankGroup) -> None:
         """Keep the last commit for the next audit, if one of its machines has left.
@@ -293,6 +248,8 @@ class Audits:
         That shows a defect which has begun since. Tell whether the ranks have lost what they held.
         """
         job, has_deferred = self._job, bool(self._audit.deferred)
+        if self._audit.author in group.names and not has_deferred:
+            await self.settle_in_place(group)  # Or that debt would end its own audits.
         can_afford = not is_last or self._has_paid_alone or bool(self._differed)
         repeats_own = can_afford and self._can_repeat_alone and not self._audit.is_owed
         if has_deferred or repeats_own:
@@ -302,7 +259,7 @@ class Audits:
             snapshot = self._audited_snapshot
             earlier = (snapshot and await self._entry_at(snapshot)) or self._first
             if earlier and (asks := self._proofs_of(self._auditor_at(earlier))):
-                await self._require(group, asks[0], _blamed(sorted(group.names)))
+                await self._require(group, asks[0], blamed(sorted(group.names)))
                 if not self._first and self._proofs:  # Another machine may have computed it.
                     await self._require(group, self._proofs[0])
                 await job.write(lambda run, events: run.pass_audit(not is_last, events))
@@ -319,19 +276,15 @@ class Audits:
             return Reason.OTHER_SEATS
         goes_back = bool(job.home or group.placed.shares) and not self._dissent.awaits_other_seats
         is_last = self._finish(group, launches=1 + goes_back)
-        if is_last:
+        if is_last or group.names == {self._audit.author}:
             await self.settle_in_place(group)
+        if is_last:
             return Reason.DONE
         return Reason.OTHER_SEATS if goes_back else None
 
     async def go_on_with_inquiry(self, group: RankGroup) -> bool:
         """Name the faulty machine after a failed audit. Return True if that needs other seats."""
         return bool(self._inquiry and self._audit.doubt) and not await self._inquire(group)
-
-    async def waive(self, reason: str) -> None:
-        """End all debts by a notice that names the steps, since nothing can repeat them."""
-        await self._job.write(lambda run, events: run.waive_audit(reason, events))
-        self._job.former_seats, self._inquiry = {}, None
 
     def leavers(self, group: RankGroup) -> set[str]:
         """Name the last commit's machines that are gone, so that no audit can test their work.
@@ -357,20 +310,6 @@ class Audits:
         if not self._authors or self.leavers(group):
             self._authors = seats_of(group.counts)
 
-    async def give_up_plan(self, plan_hash: str, reason: str) -> None:
-        """Do without the repetitions that need an earlier plan, which is lost or does not fit."""
-        if self._audit.plan:
-            return await self.waive(reason)
-        for snapshot in self._audit.deferred:
-            earlier = await self._entry_at(snapshot)
-            if earlier and self._auditor_at(earlier).proof_plan == plan_hash:
-                await self._clear(snapshot, f"step {earlier.steps.length}", reason)
-        return None
-
-    @property
-    def _audit(self) -> Audit:
-        return self._job.entry.audit
-
     @property
     def _can_repeat_alone(self) -> bool:
         """Whether the plan that computed the earlier steps lasts."""
@@ -394,30 +333,6 @@ class Audits:
     def _is_owed_alone(self) -> bool:
         return bool(self._audited_snapshot and self._can_repeat_alone and self._has_paid_alone)
 
-    @property
-    def _auditor(self) -> Procedure:
-        return self._auditor_at(self._job.entry)
-
-    @property
-    def _proofs(self) -> list[Ask]:
-        return self._proofs_of(self._auditor)
-
-    def _auditor_at(self, entry: RunEntry) -> Procedure:
-        """Make the procedure that repeats an entry's last commit, by the plan that computed it."""
-        procedure = copy(self._job.procedure)
-        procedure.entry = as_computed(replace(entry, audit=replace(entry.audit, is_owed=True)))
-        procedure.replanned_at = max(0, min(procedure.replanned_at, entry.steps.length - 1))
-        return procedure
-
-    def _proofs_of(self, procedure: Procedure) -> list[Ask]:
-        load = self._job.load
-        ask = procedure.proof(load.plan) if procedure.proof_plan == load.plan_hash else None
-        return [ask, *procedure.further_proofs(load.plan)] if ask and ask.digests else []
-
-    def _require_plan(self, plan_hash: str) -> None:
-        if plan_hash != self._job.load.plan_hash:
-            raise OtherPlanNeeded(plan_hash)
-
     def _start(self, group: RankGroup) -> None:
         """Clients hear of an audit only if they would notice the wait."""
         self._times.start()
@@ -428,7 +343,7 @@ class Audits:
         """Forget the audit that has been made, and tell whether it was the last."""
         job, is_last, self._is_last = self._job, self._is_last, False
         self._times.stop(launches)
-        self._has_tried = True
+        self._has_tried, self._passed = True, set()
         self._times.tried_step, self._differed, self._leavers = job.step, "", 0
         job.former_seats, self._authors, self._inquiry = {}, seats_of(group.counts), None
         return is_last
@@ -491,7 +406,7 @@ class Audits:
         if comparison is Comparison.DIFFERENT:
             if doubt or inquiry.differences > 1:
                 culprit = inquiry.suspects[0] if len(inquiry.suspects) == 1 else ""
-                await self.doubt(inquiry.finding, _blamed(inquiry.suspects), culprit)
+                await self.doubt(inquiry.finding, blamed(inquiry.suspects), culprit)
             await inquiry.rehearse(group)
         elif comparison is Comparison.SAME or inquiry.is_hopeless:
             if doubt:
@@ -501,80 +416,3 @@ class Audits:
             return True
         self._job.former_seats = seats_of(group.counts)
         return False
-
-    async def _defer(self) -> None:
-        job, self._leavers = self._job, max(self._leavers, len(self._audit.deferred)) + 1
-        if self._leavers <= _MOST_DEFERRED:
-            await job.write(lambda run, events: run.defer_audit(events))
-        elif self._leavers == _MOST_DEFERRED + 1:
-            job.announce(
-                "unaudited",
-                f"from step {job.step} until the next audit, the steps of machines that leave are "
-                f"not repeated, since {_MOST_DEFERRED} have left already",
-            )
-
-    async def _entry_at(self, snapshot: str) -> RunEntry | None:
-        with suppress(DamagedError):  # No step needs it, and `verify` names it.
-            return await self._job.read(partial(entry_at, snapshot=snapshot))
-        return None
-
-    async def _repeat_deferred(self, group: RankGroup, changes_plan: bool = True) -> None:
-        """Each is cleared by itself, so that no loss has it repeated again."""
-        for snapshot in self._audit.deferred:
-            if not (earlier := await self._entry_at(snapshot)):
-                work = f"one of the steps {self._audit.step + 1} to {self._job.step}"
-                await self._clear(snapshot, work, "its snapshot is damaged")
-                continue
-            auditor, step = self._auditor_at(earlier), earlier.steps.length
-            if changes_plan:
-                self._require_plan(auditor.proof_plan)
-            for ask in self._proofs_of(auditor):
-                blame = f"A machine that left after step {step} computed wrongly"
-                await self._require(group, ask, f"{blame}, or one of the present ones does")
-            if auditor.proof_plan == self._job.load.plan_hash:
-                await self._clear(snapshot)
-
-    async def _clear(self, snapshot: str, skipped: str = "", reason: str = "") -> None:
-        message = f"{skipped}, after which a machine left, is not audited: {reason}"
-        told = [StoredEvent("unaudited", message)] if skipped else []
-        await self._job.write(lambda run, events: run.clear_deferred(snapshot, [*events, *told]))
-
-    async def _require(self, group: RankGroup, ask: Ask, blame: str = "") -> None:
-        if await self._differs(group, ask, blame):
-            raise AuditError(self._audit.doubt)
-
-    async def _differs(self, group: RankGroup, ask: Ask, blame: str = "") -> str:
-        """Repeat the work. If it differs a second time, record the doubt and say what differs."""
-        job, author = self._job, self._audit.author
-        try:
-            await job.reproduce(group, ask)
-        except DigestMismatchError as error:
-            is_disputed = bool(author and job.has_other_machines and self.shunned)
-            is_tested = not (group.newcomers or job.untested_in(group) or is_disputed)
-            if self._differed != ask.subject or not is_tested:
-                self._differed = ask.subject if is_tested else ""
-                raise  # The repetition may be what is wrong.
-            await self._store_doubt(
-                error.finding, blame or _blamed(sorted(self._authors.keys() | group.names))
-            )
-            return error.finding
-        if self._differed == ask.subject:
-            self._differed = ""
-        return ""
-
-    async def _store_doubt(self, finding: str, blame: str) -> None:
-        work = self._audit.open_work(self._job.step).capitalize()
-        message = (
-            f"work that was repeated came out otherwise: {finding}. {work} in doubt. "
-            f"{blame}. {self.way_back}"
-        )
-        await self._store(replace(self._audit, doubt=message))
-
-    async def _store(self, audit: Audit) -> None:
-        if audit != self._audit:
-            await self._job.write(lambda run, events: run.note_audit(audit, events))
-
-
-def _blamed(suspects: list[str]) -> str:
-    culprit = suspects[0] if len(suspects) == 1 else f"One of {listing(suspects)}"
-    return f"{culprit} computes wrongly, and should be drained"

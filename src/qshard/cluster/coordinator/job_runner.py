@@ -212,8 +212,8 @@ class JobRunner:
         return True
 
     def _has_other_machines(self, group: RankGroup) -> bool:
-        return (
-            len(group.names | {each.name for each in self._sizer.usable() if each.hello.slots}) > 1
+        return len(group.counts) > 1 or any(
+            each.hello.slots and each not in group.counts for each in self._sizer.usable()
         )
 
     def _suits(self, job: Job) -> bool:
@@ -227,6 +227,7 @@ class JobRunner:
         assert self.group and self._departures
         claim = self.reservation.claim
         claim.step_s = self.group.worked_s
+        job.has_other_machines = self._has_other_machines(self.group)
         self._scale_up.worked(self.group.worked_s, finished=True)
         agreeing, self.group.agrees_with = self.group.names | self.group.agrees_with, set()
         news = self._health.succeeded(agreeing, clock.now(), self.key)
