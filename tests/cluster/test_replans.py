@@ -2,15 +2,18 @@
 
 import shutil
 import subprocess
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from itertools import count
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import qshard
+from faultlab.rig.live_files import found_in
 from qshard.storage.directory import RunFolder
 from qshard.storage.view import RunView
+from tests.support.clusters import LENIENT, QUICK, said, train
 from tests.support.commands import QSHARD
 from tests.support.readers import ONE, STRONG, bits_of, search
 
@@ -102,3 +105,19 @@ def test_a_replan_may_be_killed_at_each_write(has_its_start, evolved, private, a
             assert {path.name for path in run.glob("shards/*")} <= entry_of(run).attempts
             break
     assert number > first + 3
+
+
+def test_a_repair_takes_fewer_ranks_and_a_refused_one_leaves_the_run_done(standing):
+    cluster = standing(timeouts=replace(LENIENT, refuse_s=QUICK.refuse_s))
+    cluster.start(0, slots=0)
+    cluster.start(1, 2)
+    client = cluster.client
+    list(train(client, "a", 2, ranks=2, min_ranks=2))
+    for node, is_repaired in ("n2", True), ("n1", False):
+        client.drain(node)
+        for path in found_in(cluster.folder, "**/shards/a/*/000000.shard"):
+            path.write_bytes(b"")
+        with suppress(*() if is_repaired else (qshard.RefusedError,)):
+            assert client.verify("a", repair=True).repaired == is_repaired
+        assert client.status("a").state == "done"
+    assert "refused" in said(client.history("a"), "ended")[-1]

@@ -167,7 +167,10 @@ def verify(
         advice = "" if repair else "; --repair recomputes amplitudes and restores copies"
         raise QshardError(f"found {counted(len(verdict.problems), 'problem')}{advice}")
     files = f"{counted(verdict.files, 'file')} of step {verdict.step}"
-    stored = "No amplitudes are stored." if verdict.step is None else f"Checked {files}."
+    if verdict.step is None:
+        files = f"{counted(verdict.files, 'file')} that it keeps for a start or a reader"
+    has_none = verdict.step is None and not verdict.files
+    stored = "No amplitudes are stored." if has_none else f"Checked {files}."
     (say if json else print)(f"{'Repaired' if verdict.repaired else 'Intact'}. {stored}")
 
 

@@ -14,8 +14,9 @@ from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
 from qshard.cluster.coordinator.other_runs import require_repairable
+from qshard.cluster.coordinator.run_job import RunContext
 from qshard.cluster.protocol import calls, records
-from qshard.cluster.protocol.events import Event, Notice
+from qshard.cluster.protocol.events import Event, JobState, Notice
 from qshard.cluster.protocol.goals import goal_for
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError, RefusedError
@@ -31,7 +32,24 @@ from qshard.wire import clock
 _POLL_S, _LOCK_POLL_S = 1.0, 0.1
 
 
-class _Recomputation(DurableJob):
+class Repair(DurableJob):
+    """Mends a run at rest on whatever ranks there are. A refusal leaves its state as it was."""
+
+    def __init__(self, name: str, goal: calls.Goal, run: Run, context: RunContext) -> None:
+        super().__init__(name, goal, run, context)
+        self.options, self._at_rest = replace(self.options, min_ranks=1), run.entry
+
+    @property
+    def is_elastic(self) -> bool:
+        return True
+
+    async def conclude(self, state: JobState, message: str) -> None:
+        await super().conclude(state, message)
+        if state == "refused" and not records.is_unfinished(self._at_rest):
+            await self.record(self._at_rest.activity)
+
+
+class _Recomputation(Repair):
     """A repair with a request's options.
 
     The ledger has it as a plain repair, so a new leader needs the request again.
@@ -39,10 +57,6 @@ class _Recomputation(DurableJob):
 
     unread: StoredState
     cause: str
-
-    @property
-    def is_elastic(self) -> bool:
-        return True
 
     async def _check_files(self) -> bool:
         if all(saved.state.attempt != self.unread.attempt for saved in self.entry.vectors.values()):

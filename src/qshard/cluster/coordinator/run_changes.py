@@ -12,6 +12,7 @@ from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell, has_receipt
+from qshard.cluster.coordinator.recomputation import Repair
 from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.coordinator.sources import Sources
 from qshard.cluster.protocol import calls, records
@@ -167,7 +168,7 @@ class RunChanges:
                 await old.annotate(call.request)
                 self._scheduler.forget_limits(old)
                 return old
-        job = DurableJob(name, goal, run, self._context)
+        job = (Repair if goal.repair_only else DurableJob)(name, goal, run, self._context)
         accepting = call.request, call.new_plan, call.creation.spec.plan, call.from_audit
         if old is None:
             await job.accept(*accepting)
