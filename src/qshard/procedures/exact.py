@@ -100,6 +100,8 @@ class ExactSearch(Procedure):
     loads_vectors = rehearses_hamiltonian = True
     _integrals: PackedIntegrals | None = None
     """Over all orbitals, if they relax."""
+    _is_saving = False
+    """A step is committed before its save, which new ranks must make if it fails."""
 
     @staticmethod
     def operate(state: "LocalState", data: bytes) -> Outcome:
@@ -209,6 +211,7 @@ class ExactSearch(Procedure):
                 save_s = self.entry.steps.recent[-1].seconds - self._step_s
                 interval_s = max(_UNSAVED_S, _WORK_PER_SAVE * save_s)
             if is_due:
+                self._is_saving = True
                 yield from self._save(saved := latest)
         if self._lacks_its_bound:
             yield from self._check_estimates(latest)
@@ -249,7 +252,8 @@ class ExactSearch(Procedure):
     def _has_unsaved_states(self) -> bool:
         latest = SearchRecord.of(self.entry).latest
         has_states = latest.is_finished and bool(latest.slots)
-        return has_states and self._wants_states and not stored_states(self.entry)
+        is_owed = self._is_saving and self.save_state != "never"
+        return is_owed or (has_states and self._wants_states and not stored_states(self.entry))
 
     def _is_enough(self, progress: SearchProgress) -> bool:
         """Tell whether the search has ended, and has made its states if they are to be saved."""
@@ -336,6 +340,7 @@ class ExactSearch(Procedure):
         else:
             data = self._encoded(progress, progress)
         yield Commit(Advance(data=data, vectors=vectors, events=events))
+        self._is_saving &= bool(latest)
 
     def _encoded(self, latest: SearchProgress, saved: SearchProgress) -> bytes:
         record = replace(SearchRecord.of(self.entry), plan=self.entry.spec.plan, bound=UNSET)
