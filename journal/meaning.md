@@ -22,6 +22,9 @@ A start that shows nothing leaves a gap, which a later Hamiltonian fills. In par
 
 Gates suit any orbitals. So a circuit that was exported from a restricted run, and is then given with a molecule, takes that molecule's. Only a start's orbitals bind.
 
+Telling a molecule's terms from a spin model's by their commutator with the number of electrons took 160 ms for 190,000 terms, where release 0.5.0's test of parities took 2 ms. Since a loop of `evaluate` may pay that
+at each call, only the flips of the 32 largest terms are judged, in 7 ms.
+
 ## What it changes for users
 
 - A circuit that carries a spin order counts as electrons in `analyze`, as it did in `structure_factor` and after `train`.

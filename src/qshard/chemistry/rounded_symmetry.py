@@ -56,7 +56,7 @@ def _near_symmetries(places: Floats, kinds: Ints) -> Iterator[tuple[Floats, Ints
     def frame(one: int, other: int, hand: int) -> Floats:
         return np.array([places[one], places[other], hand * np.cross(places[one], places[other])])
 
-    for one, other, hand in product(*alike, (1, -1)):
+    for one, other, hand in product(alike[0].tolist(), alike[1].tolist(), (1, -1)):
         turn = orthogonal_procrustes(frame(first, second, 1), frame(one, other, hand))[0]
         gaps = np.linalg.norm((places @ turn)[:, None] - places, axis=2)
         images = np.where(kinds == kinds[:, None], gaps, np.inf).argmin(axis=1)

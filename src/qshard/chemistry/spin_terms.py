@@ -11,6 +11,8 @@ _ROUNDING = 1e-10
 """Of the largest term."""
 _LEAST_MIXING = 1e-8
 """Of the largest term."""
+_JUDGED_TERMS = 32
+"""The flips of so many of the largest terms tell whether the electrons are kept."""
 _FAR_LESS = 0.25
 """Cut terms change the spins' counts a little, and the wrong order does so by whole integrals."""
 
@@ -65,13 +67,15 @@ def are_spinor_terms(operator: PauliSum, orbitals: int) -> bool:
 
 def _moves_electrons(operator: PauliSum) -> bool:
     """Tell whether terms nearly keep the number of ones, and have Jordan-Wigner's strings."""
-    sizes, strings = abs(operator.coefficients[operator.x != 0]), _strings(operator)
-    if strings.any() and not (operator.z & strings).any():
+    sizes, strings = abs(operator.coefficients) * (operator.x != 0), _strings(operator)
+    if (np.bitwise_count(operator.x) & 1).any() or (
+        strings.any() and not (operator.z & strings).any()
+    ):
         return False
-    if (np.bitwise_count(operator.x) & 1).any():
-        return False
-    change = _largest_commutator(operator, np.arange(operator.qubits))
-    return bool(change < sizes.max(initial=0.0))
+    judged = np.argpartition(-sizes, min(_JUDGED_TERMS, len(sizes) - 1))[:_JUDGED_TERMS]
+    own = np.isin(operator.x, operator.x[judged], kind="sort")
+    part = PauliSum(0.0, operator.x[own], operator.z[own], operator.coefficients[own])
+    return bool(_largest_commutator(part, np.arange(operator.qubits)) < sizes.max())
 
 
 def _strings(operator: PauliSum) -> Ints:
