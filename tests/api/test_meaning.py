@@ -265,3 +265,12 @@ def test_to_qiskit_leaves_ancillas_in_place(as_terms, cluster, tmp_path):
         trained(molecule, "interleaved", as_terms=as_terms, ancillas=ancillas, **where)
         vectors.append(Statevector(to_qiskit(where["run"], spin_order="blocked")).data[:16])
     assert_allclose(*vectors, rtol=0, atol=1e-12)
+
+
+@pytest.mark.parametrize("chain", [CHAIN, qshard.hubbard(4, u=4.0)])
+def test_a_lattice_s_ansatz_starts_warm_in_the_other_order(chain, cluster, tmp_path):
+    first = qshard.solve(chain, run=tmp_path / "a", steps=5, cluster=cluster)
+    ansatz = {"name": "hva", "spin_order": "blocked"}
+    given = {"ansatz": ansatz, "warm_start": tmp_path / "a", "cluster": cluster}
+    second = qshard.solve(chain, run=tmp_path / "b", steps=1, **given)
+    assert_allclose(second.energy, first.energy, rtol=0, atol=1e-10)

@@ -139,7 +139,7 @@ def require_same_order(warm: EarlierResult, problem: Problem) -> None:
         return
     old, new = MolecularCircuit(earlier.circuit, before), MolecularCircuit(circuit, now)
     is_rebuilt = [x.qubits for x in old.circuit.gates] != [x.qubits for x in circuit.gates]
-    if not (is_rebuilt and old.family == new.family not in (None, "hardware-efficient")):
+    if not (is_rebuilt and old.fermionic_family == new.fermionic_family is not None):
         raise InputError(
             f"the parameters of the run {warm.run} are for {before} spin order, and this run's is "
             f"{now}. Give --spin-order {before} with inputs in that order, or no --warm-start"

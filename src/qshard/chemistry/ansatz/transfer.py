@@ -29,6 +29,7 @@ _FAMILIES = {
     "hardware-efficient": r"ry\d+_\d+",
 }
 """The parameter names of each kind of ansatz. "pairs" covers `kupccgsd` and `givens`."""
+_HUBBARD_NAME = re.compile(r"site\d+_\d+|(hop\d+|start)_\d+_\d+(_[ab])?")
 
 
 class MolecularCircuit(Struct, frozen=True, eq=False):
@@ -61,6 +62,14 @@ class MolecularCircuit(Struct, frozen=True, eq=False):
                 fits = gates and all(each and 0 <= min(each) <= max(each) < width for each in gates)
                 return family if fits else None
         return None
+
+    @property
+    def fermionic_family(self) -> str | None:
+        """The ansatz, if its names speak of orbitals and so hold in either spin order."""
+        names = self.circuit.parameters
+        if names and all(map(_HUBBARD_NAME.fullmatch, names)):
+            return "hva"
+        return None if self.family == "hardware-efficient" else self.family
 
     @property
     def last_layer(self) -> int:
