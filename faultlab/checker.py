@@ -320,10 +320,17 @@ def _check_rank_counts(end: Concluded, clients: list[_Transcript]) -> Iterator[V
             yield Violation(11, f"{subject} ran on {ranks} ranks, and no notice says so")
 
 
+_TIMEOUT = re.compile("no rank made progress|silent for|timed out|^the leader ended or was lost")
+
+
 def _shows_failure(notices: list[Json], fault: Fired) -> bool:
-    """Tell whether a run's notices have a failed attempt, or an adoption, for this fault."""
+    """Tell whether a run's notices have a failed attempt, or an adoption, for this fault.
+
+    A direct blow has a report of its own, so a timeout that came by chance does not stand for it.
+    """
     kinds = ("failed", "adopted") if fault.hits_leader else ("failed",)
-    return any(n["kind"] in kinds and fault.began < n["time"] < fault.time for n in notices)
+    since = (n for n in notices if n["kind"] in kinds and fault.began < n["time"] < fault.time)
+    return any(not (fault.is_direct and _TIMEOUT.search(n["message"])) for n in since)
 
 
 def _check_aborts(end: Concluded, faults: list[Fired]) -> Iterator[Violation]:

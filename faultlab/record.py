@@ -72,6 +72,8 @@ class Fired(_Entry, frozen=True):
     aborts: str = ""
     """The run whose history must show a failed attempt for it."""
     hits_leader: bool = False
+    is_direct: bool = False
+    """Whether it killed or damaged a rank, or failed a write, at the time when it `began`."""
 
 
 class Forfeited(_Entry, frozen=True):

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+from qshard import __version__
 from tests.support.rotation import TURNS, is_due, turn_of
 
 
@@ -18,12 +19,8 @@ def test_a_trial_that_judges_by_speed_has_no_turn():
     assert not any(is_due(trial, turn) for turn in range(TURNS))
 
 
-def test_changes_of_the_source_reach_every_turn(tmp_path):
-    turns = set()
-    for change in range(200):
-        (tmp_path / "module.py").write_text(f"LIMIT = {change}\n")
-        turns.add(turn_of(tmp_path))
-    assert turns == set(range(TURNS))
+def test_versions_reach_every_turn():
+    assert {turn_of(f"0.5.1.dev{number}") for number in range(200)} == set(range(TURNS))
 
 
 def test_the_due_tests_are_selected_beside_the_quick_ones(tmp_path):
@@ -39,6 +36,6 @@ def test_the_due_tests_are_selected_beside_the_quick_ones(tmp_path):
     command += ["--collect-only", "--quiet", "-m", "not slow or due"]
     listed = subprocess.run(command, capture_output=True, text=True, check=True).stdout.split()
     slow = (f"test_a.py::test_slow[{seed}]" for seed in range(200))
-    due = [each for each in slow if is_due(each, turn_of(tmp_path / "src"))]
+    due = [each for each in slow if is_due(each, turn_of(__version__))]
     assert due
     assert [each for each in listed if "::" in each] == ["test_a.py::test_quick", *due]

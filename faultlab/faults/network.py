@@ -6,6 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from copy import copy
 from functools import partial
 
 from faultlab.faults.machines import leading_machine, working_machine
@@ -77,7 +78,9 @@ def _lose_replies(scene: Scene) -> None:
 
 
 def _lose_packets(scene: Scene) -> None:
-    with rules(scene.lab, "numgen random mod 100 < 10 counter drop") as packets:
+    """A tenth of them, at places in their sequence that the trial's seed decides."""
+    places = ", ".join(map(str, sorted(copy(scene.rng).sample(range(1000), 100))))
+    with rules(scene.lab, f"numgen inc mod 1000 {{ {places} }} counter drop") as packets:
         scene.lab.wait_until("packets are dropped", lambda: packets() >= 30)
 
 

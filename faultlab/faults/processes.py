@@ -41,9 +41,9 @@ def _anywhere(point: str, action: FaultAction, times: int, scene: Scene) -> None
 
 def _damage_what_is_dropped(vector: str, scene: Scene) -> None:
     """It cannot change the gradient there, but it may be all that is left of earlier damage."""
-    complaints = scene.complaints()
-    scene.trip("memory.dropped", "damage", vector=vector)
-    scene.lab.wait_until("the damage is reported", lambda: scene.complaints() > complaints)
+    with scene.until_a_failure() as has_failed:
+        scene.trip("memory.dropped", "damage", vector=vector)
+        scene.lab.wait_until("the damage is reported", has_failed)
 
 
 def _kill_during_recovery(point: str, scene: Scene) -> None:
@@ -82,10 +82,8 @@ def _wake_rank_in_time(scene: Scene) -> bool:
 
 
 def _fail_a_commit(point: str, action: FaultAction, scene: Scene) -> None:
-    """Fail two of the run's own writes, from a standstill just before a commit."""
-    coordinator = scene.trip("commit.before", "pause")
-    with scene.armed(point, action, 2, of_run=1):
-        scene.wake(coordinator)
+    """Fail two of the run's own writes, beginning with a commit."""
+    scene.trip_after("commit.before", point, action, 2, of_run=1)
 
 
 def fill_disk(scene: Scene, claim: str, condition: Callable[[], bool]) -> None:

@@ -5,11 +5,12 @@ import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
 import psutil
+from msgspec.structs import replace
 
 from faultlab.record import Fired, Json
 from faultlab.rig.cluster import Cluster
@@ -54,6 +55,8 @@ class Scene:
     standing: Cluster | None = None
     is_shared: bool = False
     """Other jobs and faults come and go, so nobody knows which attempt a fault hits."""
+    _blows: list[faults.Fault] = field(default_factory=list)
+    """The points that the present fault has tripped."""
 
     @property
     def cluster(self) -> Cluster:
@@ -71,6 +74,7 @@ class Scene:
         def aim() -> None:
             if aborts:
                 self.trip("ranks.targeted", "damage")
+            self._blows.clear()
 
         def has_struck() -> bool:
             if has_missed := fault.inject(self) is False:
@@ -81,7 +85,10 @@ class Scene:
         began = time.time()
         self.lab.wait_until(f"{fault.name} strikes", has_struck)
         self.lab.await_steps()
-        self.lab.recorder.add(Fired(fault.name, began, aborts, fault.hits_leader))
+        may_be_direct = bool(aborts and self._blows) and not fault.hits_leader
+        if is_direct := may_be_direct and all(map(_is_direct, self._blows)):
+            began = min(each.fired_at for each in self._blows)
+        self.lab.recorder.add(Fired(fault.name, began, aborts, fault.hits_leader, is_direct))
 
     @contextmanager
     def armed(
@@ -112,6 +119,25 @@ class Scene:
         with self.armed(point, action, times, **conditions) as armed:
             pass
         return self.lab.sandbox.process(armed.firings[0].pid)
+
+    def trip_after(
+        self,
+        first: str,
+        point: str,
+        action: faults.FaultAction,
+        times: int,
+        **conditions: int | str,
+    ) -> None:
+        """Trip a point from the moment at which the `first` is next reached, with no pause."""
+        mark = faults.prepared(self.lab.points, first, "damage")
+        blow = faults.prepared(self.lab.points, point, action, times, **conditions)
+        try:
+            (blow := replace(blow, after=mark)).arm()
+            mark.arm()
+            self._await_firing(f"{point} {conditions} after {first}", [blow])
+        finally:
+            mark.disarm()
+            blow.disarm()
 
     def wake(self, paused: psutil.Process | None) -> None:
         await_pause(self.lab, paused)
@@ -176,6 +202,15 @@ class Scene:
             return False
 
         self.lab.wait_until(f"{what} is reached", has_fired)
+        self._blows += (each for each in armed if each.firings)
+
+
+def _is_direct(blow: faults.Fault) -> bool:
+    """Tell whether it makes an attempt fail at once, and leaves the leader to say why."""
+    is_in_ranks = all("rank" in each.where for each in blow.firings)
+    return blow.action in ("disk_full", "io_error") or (
+        is_in_ranks and blow.action in ("kill", "damage")
+    )
 
 
 def await_pause(lab: Lab, process: psutil.Process | None) -> None:

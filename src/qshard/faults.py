@@ -39,6 +39,8 @@ class Fault(msgspec.Struct, frozen=True):
     action: FaultAction
     times: int
     where: Where
+    after: "Fault | None" = None
+    """It lets all arrivals pass until this one has fired."""
 
     @property
     def firings(self) -> list[Firing]:
@@ -48,6 +50,17 @@ class Fault(msgspec.Struct, frozen=True):
             for mark in marks
             if mark.is_symlink()
         ]
+
+    @property
+    def fired_at(self) -> float:
+        """The Unix time of its first firing, or a clock's tick before."""
+        return self._mark(0).lstat().st_mtime
+
+    def arm(self) -> None:
+        draft = Path(self.path).with_suffix(".draft")
+        draft.parent.mkdir(parents=True, exist_ok=True)
+        draft.write_bytes(msgspec.json.encode(self))
+        draft.rename(self.path)
 
     def disarm(self) -> None:
         Path(self.path).unlink(missing_ok=True)
@@ -69,13 +82,16 @@ class Fault(msgspec.Struct, frozen=True):
 
 def arm(folder: Path, name: str, action: FaultAction, times: int = 1, **where: int | str) -> Fault:
     """Make the next `times` arrivals at point `name` fail, counting those that match `where`."""
-    path = folder / name / f"{uuid.uuid4().hex}.armed"
-    path.parent.mkdir(parents=True, exist_ok=True)
-    fault = Fault(str(path), action, times, where)
-    draft = path.with_suffix(".draft")
-    draft.write_bytes(msgspec.json.encode(fault))
-    draft.rename(path)
+    fault = prepared(folder, name, action, times, **where)
+    fault.arm()
     return fault
+
+
+def prepared(
+    folder: Path, name: str, action: FaultAction, times: int = 1, **where: int | str
+) -> Fault:
+    """Describe what `arm` would, so that another fault can wait for it before it is armed."""
+    return Fault(str(folder / name / f"{uuid.uuid4().hex}.armed"), action, times, where)
 
 
 def is_enabled() -> bool:
@@ -105,7 +121,8 @@ def fault_point(name: str, **where: int | str) -> bool:
             fault = msgspec.json.decode(path.read_bytes(), type=Fault)
         except FileNotFoundError:
             continue
-        if fault.where.items() <= here.items() and fault.claim(here):
+        is_due = fault.after is None or fault.after.firings
+        if is_due and fault.where.items() <= here.items() and fault.claim(here):
             return _act(fault.action)
     return False
 

@@ -189,12 +189,12 @@ def test_a_late_report_is_the_cause_and_not_the_link_that_its_machine_closed(sta
     cluster.start(0, 1)
     events = train(cluster.client, "r", 3, ranks=2, min_ranks=2)
     [firing] = eventually(lambda: held.firings)
-    time.sleep(12)  # The work that is at stake.
     agent = role(cluster.nodes[1], "node.agent")
     hold(agent)
     psutil.Process(firing.pid).resume()
     eventually(lambda: broken.firings and logged(r"n0 membership: n0 reports a failure \(link\)"))
     time.sleep(0.5)  # The least time by which the true report is later.
+    cluster.client.status("r")  # However slow the leader is, its timers of that time have run.
     agent.resume()
     [cause] = said(until(events, lambda event: event.step == 3), "failed")
     assert cause.startswith("n1: rank 1: ") and "Input/output error" in cause

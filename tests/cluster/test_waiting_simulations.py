@@ -1,6 +1,6 @@
 """`simulate --run` outlasts the loss of its machines, and keeps the work of its checkpoint."""
 
-import time
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -45,14 +45,23 @@ def test_a_started_simulation_waits_for_machines(standing, arm, comes_back):
             assert isinstance(result.exception(), RefusedError)
 
 
-def test_a_checkpoint_after_an_unsaved_stage_outlives_a_disk(standing, arm):
+@pytest.fixture
+def one_save(tmp_path, monkeypatch):
+    """After its first save, no job can afford another before its end."""
+    (tmp_path / "site").mkdir()
+    (tmp_path / "site/sitecustomize.py").write_text(
+        "from qshard.cluster.coordinator import durable_job\ndurable_job._WORK_PER_SAVE *= 1e9\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"), prepend=os.pathsep)
+
+
+def test_a_checkpoint_after_an_unsaved_stage_outlives_a_disk(one_save, standing, arm):
     spot, heard = Spot(standing), []
     wanted = simulate(spot.cluster, "twin", [], 2)
-    slow_save = arm("shard.writing", "pause", rank=0)
+    first_save = arm("shard.writing", "pause", rank=0)
     with ThreadPoolExecutor(1) as pool:
         result = pool.submit(simulate, spot.cluster, "a", heard, 2)
-        rank = descendant(eventually(lambda: slow_save.firings)[0].pid)
-        time.sleep(3)  # After so slow a save, the next stage cannot afford one.
+        rank = descendant(eventually(lambda: first_save.firings)[0].pid)
         for _ in "second stage", "third stage":
             beginning = arm("rank.request", "pause", rank=0)
             resume(rank)

@@ -1,11 +1,15 @@
 """A fault lasts until it has struck, whatever else clients are told meanwhile."""
 
 import errno
+import os
+import time
 from random import Random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from faultlab.checker import _shows_failure
 from faultlab.faults import processes
 from faultlab.faults.scene import Fault, Scene
 from faultlab.rig.jobs import Job
@@ -84,3 +88,55 @@ def test_a_blow_that_must_abort_a_step_comes_once_after_the_leader_keeps_its_ran
     Scene(lab, Random(0), lambda: Job("first"), tmp_path, "a cluster").strike(fault)
     assert happened == ["kept"] * aborts + ["struck"]
     assert [fired.aborts for fired in record] == ["first" * aborts]
+
+
+def scene_of(tmp_path, monkeypatch, wait_until):
+    monkeypatch.setattr(faults, "_folder", str(tmp_path))
+    lab = SimpleNamespace(points=tmp_path, commits=[], wait_until=wait_until, await_steps=list)
+    lab.sandbox, lab.record = SimpleNamespace(process=lambda _: None), []
+    lab.recorder = SimpleNamespace(add=lab.record.append)
+    return Scene(lab, Random(0), lambda: Job("first"), tmp_path)
+
+
+def test_a_commit_is_failed_and_no_write_before_it_without_pausing_the_leader(
+    tmp_path, monkeypatch
+):
+    def wait_until(_, condition):
+        assert not faults.fault_point("ledger.writing", of_run=1)
+        faults.fault_point("commit.before")
+        for _ in range(2):
+            assert not condition()
+            with pytest.raises(OSError, match="No space"):
+                faults.fault_point("ledger.writing", of_run=1)
+        waits.append(condition())
+
+    waits = []
+    processes.FAILED_COMMITS[0].inject(scene_of(tmp_path, monkeypatch, wait_until))
+    assert waits == [True]
+
+
+@pytest.mark.parametrize(
+    ("message", "delay_s", "is_shown"),
+    [
+        ("rank 1: the state is damaged", 0.05, True),
+        ("rank 1: the state is damaged", -0.05, False),
+        ("no rank made progress for 4 s; held up by rank 1 on n1", 0.05, False),
+        ("n2: the machine is lost (silent for 4 s)", 0.05, False),
+        ("the leader ended or was lost, and a new one goes on with the run", 0.05, False),
+    ],
+)
+def test_only_its_own_failure_shows_a_direct_blow(
+    tmp_path, monkeypatch, message, delay_s, is_shown
+):
+    def wait_until(_, condition):
+        faults.fault_point("ranks.targeted")
+        if faults.fault_point("memory.amplitude", rank=1):
+            (mark,) = tmp_path.glob("memory.amplitude/*.fired-0")
+            os.utime(mark, (struck_at, struck_at), follow_symlinks=False)
+        assert condition()
+
+    scene, struck_at = scene_of(tmp_path, monkeypatch, wait_until), time.time() + 100
+    scene.strike(Fault("damage", lambda scene: scene.trip("memory.amplitude", "damage")))
+    fired = replace(scene.lab.record[0], time=struck_at + 1)
+    notice = {"kind": "failed", "time": struck_at + delay_s, "message": message}
+    assert _shows_failure([notice], fired) == is_shown

@@ -5,6 +5,7 @@ from qshard.storage.ledger import UnavailableError
 from tests.simulation.etcd import written_key
 from tests.simulation.world import Process
 
+_SHORT_NOTICE_S = 1
 _LONGEST_HOLD_S = 60
 _CHANGES = calls.Submit | calls.Stop | calls.Delete | calls.Drain | calls.Lift
 
@@ -219,7 +220,7 @@ class SpotFaults(Faults):
 
     def at_stage(self, _, order=None):
         """The leader is about to give this order."""
-        if order and self._draw(self._struck_stages):
+        if order and self._draw(1 if order == self._world.forced else self._struck_stages):
             self._world.counts[f"fault at {order}"] += 1
             seconds = self._rng.choice([0, 0.01, 0.3]) * self._rng.random()
             self._process.call_later(seconds, self._inflict, self._rng.choice(self._all_kinds))
@@ -227,13 +228,17 @@ class SpotFaults(Faults):
     def _plan_withdrawal(self):
         self._process.call_later(self._rng.expovariate(1 / 5), self._withdraw_some)
 
+    def _notice_s(self):
+        drawn = self._rng.choice([3, 10, 30])
+        return _SHORT_NOTICE_S if self._world.forced == "short notice" else drawn
+
     def _withdraw_some(self):
         if self._world.now < self._calm_at:
             working = [
                 node for node in self._cluster.nodes if node.servers and node not in self._busy
             ]
             for node in self._rng.sample(working, min(len(working), self._rng.choice([1, 1, 2]))):
-                self._withdraw(node, self._rng.choice([3, 10, 30]))
+                self._withdraw(node, self._notice_s())
             self._plan_withdrawal()
         else:  # Long steps would only make the calm dear to simulate.
             for node in self._cluster.nodes:
@@ -257,6 +262,8 @@ class SilentLosses(SpotFaults):
     def __init__(self, cluster, calm_at):
         super().__init__(cluster, calm_at)
         cluster.has_ready_spares, cluster.disks.damaged_share = True, self._rng.choice([0, 0.2])
+        if self._world.forced == "damaged position":
+            cluster.disks.damaged_share = 1.0
 
     def _withdraw(self, node, notice_s):
         if (lot := self._rng.random()) < 0.3:

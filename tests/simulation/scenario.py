@@ -78,8 +78,12 @@ class _Listener(logging.Handler):
             self._world.complain("".join(traceback.format_exception(record.exc_info[1])[-3:]))
 
 
-def simulate(seed):
-    world = World(seed)
+def simulate(seed, forced=""):
+    """Play a seed. Each chance for the `forced` fault is taken.
+
+    That is a blow at the order of this name, a "damaged position", or a "short notice".
+    """
+    world = World(seed, forced)
     with (
         tempfile.TemporaryDirectory(prefix="simulation-") as folder,
         on_one_core(),

@@ -47,28 +47,31 @@ def test_machines_that_are_withdrawn_break_no_promise():
     outcomes = {seed: simulate(seed) for seed in seeds}
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
     counts = sum((found.counts for found in outcomes.values()), Counter())
-    assert counts["handover"] >= 20 and counts["expired notice"]
-    # Few seeds strike at this stage, and any new write to the ledger changes which.
-    for seed in range(seeds.stop, seeds.stop + 6 * SEEDS_PER_TEST):
-        if not counts["fault at PauseAt"]:
-            found = simulate(seed)
-            assert not found.problems, seed
-            counts += found.counts
-    assert counts["fault at PauseAt"]
+    assert counts["handover"] >= 20
 
 
 def test_checkpoints_and_ready_spares_break_no_promise():
     seeds = range(FIRST_CHECKPOINT_SEED, FIRST_CHECKPOINT_SEED + SEEDS_PER_TEST)
     outcomes = {seed: simulate(seed) for seed in seeds}
     counts = sum((found.counts for found in outcomes.values()), Counter())
-    # Few seeds lose a checkpoint, and any new message changes which. So go on until one does.
-    for seed in range(seeds.stop, seeds.stop + 7 * SEEDS_PER_TEST):
-        if not any(found.counts["lost position"] for found in outcomes.values()):
-            outcomes[seed] = simulate(seed)
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
-    assert any(found.counts["lost position"] for found in outcomes.values())
     assert counts["restored position"] >= 10 and counts["ready spare"]
     assert counts["checked position"] >= 10
+
+
+@pytest.mark.parametrize(
+    ("first", "forced", "event"),
+    [
+        (FIRST_SPOT_SEED, "PauseAt", "fault at PauseAt"),
+        (FIRST_SPOT_SEED, "short notice", "expired notice"),
+        (FIRST_CHECKPOINT_SEED, "damaged position", "lost position"),
+    ],
+)
+def test_rare_events_break_no_promise(first, forced, event):
+    """Few seeds meet these by chance, and any new message changes which."""
+    outcomes = {seed: simulate(seed, forced) for seed in range(first, first + SEEDS_PER_TEST)}
+    assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
+    assert sum(found.counts[event] for found in outcomes.values()) >= 2
 
 
 def test_changes_that_meet_handovers_and_checkpoints_break_no_promise():

@@ -24,8 +24,8 @@ class Killed(BaseException):
 
 
 class World:
-    def __init__(self, seed):
-        self.rng, self.now = Random(seed), 0.0
+    def __init__(self, seed, forced=""):
+        self.rng, self.now, self.forced = Random(seed), 0.0, forced
         self.problems, self.counts = [], Counter()
         self.processes, self.ready = [], deque()
         self.process = self.thread = None

@@ -1,13 +1,14 @@
 """A pytest plugin that marks a twentieth of the slow tests as `due`, for CI to run.
 
-The source decides whose turn it is. So the turn moves as qshard changes, and a second run on the
-same source repeats the first.
+The version decides whose turn it is. So the turn moves with each version, and no other change
+draws a test that its author has not seen pass.
 """
 
 import zlib
-from pathlib import Path
 
 import pytest
+
+from qshard import __version__
 
 TURNS = 20
 
@@ -30,19 +31,19 @@ def pytest_configure(config):
 
 
 def pytest_report_header(config):
-    return f"slow tests that are due: turn {turn_of(config.rootpath / 'src')} of {TURNS}"
+    return f"slow tests that are due: turn {turn_of(__version__)} of {TURNS}"
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
-    turn = turn_of(config.rootpath / "src")
+    turn = turn_of(__version__)
     for item in items:
         if item.get_closest_marker("slow") and is_due(item.nodeid, turn):
             item.add_marker("due")
 
 
-def turn_of(source: Path) -> int:
-    return zlib.crc32(b"".join(file.read_bytes() for file in sorted(source.rglob("*.py")))) % TURNS
+def turn_of(version: str) -> int:
+    return zlib.crc32(version.encode()) % TURNS
 
 
 def is_due(test_id: str, turn: int) -> bool:

@@ -7,14 +7,13 @@ import math
 from collections.abc import Callable, Sequence
 from decimal import Context, Decimal, localcontext
 from fractions import Fraction
-from typing import TypeVar
+from typing import Any
 
 _NEGLIGIBLE = 1e-16
 _NEGLIGIBLE_IF_EXACT = 1e-18
 _LARGE = 2.0**600
 _DIGITS = 40
 _TRIED_WIDTHS = 1024
-_Number = TypeVar("_Number", float, Decimal)
 
 
 def exponential_coefficients(reach: Fraction, is_imaginary: bool) -> list[float]:
@@ -53,18 +52,21 @@ def _error_of_reciprocal(number: float) -> float:
 
 
 def _by_miller(
-    reach: _Number, large: _Number, add: Callable[[Sequence[_Number]], _Number], is_imaginary: bool
-) -> list[_Number]:
-    """Compute the c[k], which are Bessel's functions, from a high order downwards."""
-    values: list[_Number] = [0 * large, large / large]
+    reach: Any, large: Any, add: Callable[[Sequence[Any]], Any], is_imaginary: bool
+) -> list[Any]:
+    """Compute the c[k], which are Bessel's functions, from a high order downwards.
+
+    All numbers are doubles, or all are decimals.
+    """
+    values: list[Any] = [0 * large, large / large]
     sign = 1 if is_imaginary else -1
     for order in range(int(abs(float(reach)) + 10 * math.sqrt(abs(reach))) + 40, 0, -1):
         values.append(2 * order / reach * values[-1] + sign * values[-2])
         if abs(values[-1]) > large:
             values = [each / large for each in values]
-    first, others = values[-1], values[-2::-1]
-    total: _Number = first + 2 * add(others if is_imaginary else others[1::2])
-    signs: tuple[int, ...] = (-1, 1, -1, 1) if is_imaginary else (-1, -1, 1, 1)
+    first, *others = reversed(values)
+    total = first + 2 * add(others if is_imaginary else others[1::2])
+    signs = (-1, 1, -1, 1) if is_imaginary else (-1, -1, 1, 1)
     return [first / total, *(2 * signs[k % 4] * each / total for k, each in enumerate(others))]
 
 
