@@ -146,7 +146,9 @@ def test_every_kind_of_run_is_handed_over(standing, arm):
         assert (found, bits_of(spot.client, moved)) == wanted
         notices = spot.client.history(moved)
         assert said(notices, "handed_over") and not said(notices, "failed")
-        assert spot.client.look_up(moved)[1].epoch <= spot.client.look_up(twin)[1].epoch
+        # Only the last round's plan can repeat the leaver's step 1, so the audit goes back to that.
+        epochs = spot.client.look_up(twin)[1].epoch + 2 * (where == {"step": 2})
+        assert spot.client.look_up(moved)[1].epoch <= epochs
 
 
 def test_steps_that_are_too_short_to_hand_over_are_not_recorded(standing, arm):
