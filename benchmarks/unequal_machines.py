@@ -46,7 +46,7 @@ def cluster_of(sizes: list[int], port: int) -> Iterator[Client]:
     with tempfile.TemporaryDirectory() as folder:
         path, cores, nodes = Path(folder, "cluster.toml"), cores_in_turn(), []
         coordinator = Coordinator("127.0.0.1", *range(port, port + 4))
-        ledger = SharedDirectory(f"{folder}/ledger")
+        ledger = SharedDirectory(f"{folder}/ledger", mount="/")
         described = ClusterFile(data_folder=folder, coordinators=(coordinator,), ledger=ledger)
         write_cluster_file(path, described)
         try:

@@ -19,11 +19,12 @@ from qshard.cluster.coordinator.alarm import Alarm, RolledBackError
 from qshard.cluster.coordinator.high_water_marks import RaftMarks
 from qshard.cluster.coordinator.outbox import Outbox
 from qshard.cluster.coordinator.witnesses import Witnesses
-from qshard.cluster.etcd import witness
+from qshard.cluster.etcd import rejoin, witness
 from qshard.cluster.etcd.advice import OBEYED_FILE
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls
-from qshard.cluster.protocol.events import Committed
+from qshard.cluster.protocol.events import Committed, Notice, Process, Result, Verdict
+from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import FORMER_LEDGER, GenerationRecord
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
@@ -115,6 +116,56 @@ def test_a_node_whose_folder_served_another_cluster_stops_nothing(rig):
     foreign = witness.Testimony((9, 9), "other", 0, "stranger")
     rig.alarm.check()
     assert asyncio.run(rig.alarm.admits("node w", foreign)) and not sounds(rig.alarm)
+
+
+@pytest.mark.parametrize(("generation", "is_lacking"), [("ledger-alater", True), ("other", False)])
+def test_a_witness_of_this_ledger_counts_under_a_new_secret(rig, generation, is_lacking):
+    rig.read_record.return_value = GenerationRecord("ledger-arestored")
+    rig.witnesses.hear("node w", witness.Testimony((9, 9), generation, 0, "former"))
+    assert sounds(rig.alarm) == is_lacking
+
+
+def test_each_generation_of_etcd_begins_with_its_ledgers_digits(monkeypatch):
+    monkeypatch.setattr(rejoin, "ledgers_in", lambda _: {"0123456789abcdef"})
+    assert rejoin.new_proposal({}, (), "f" * 16).generation.token == "01234567ffffffff"
+
+
+def status_with(step):
+    jobs = (JobStatus("a", "running", step),)
+    return ClusterStatus(Process("n0", 1), 1, (), (), (), jobs, LedgerStatus("bucket"), ())
+
+
+@pytest.mark.parametrize(
+    ("message", "waits"),
+    [
+        *((Mock(kind), True) for kind in (calls.Answers, Result, Verdict)),
+        (status_with(step=1), True),
+        (status_with(step=0), False),
+        (Mock(Notice), False),
+    ],
+)
+def test_every_reply_that_names_a_step_waits_for_its_witnesses(rig, message, waits):
+    sent, record = [], AsyncMock()
+
+    async def answer():
+        checking = asyncio.create_task(rig.alarm.keep_checking(record))
+        (outbox := Outbox(Mock(post=sent.append), rig.alarm)).post(message)
+        await outbox.flush()
+        checking.cancel()
+
+    asyncio.run(answer())
+    assert (record.await_count, sent[waits:]) == (waits, [message])
+
+
+def test_a_cluster_status_that_gets_no_mark_says_why():
+    sent, alarm = [], Mock(catch_up=AsyncMock(return_value=False), complaint="no disk")
+
+    async def answer():
+        (outbox := Outbox(Mock(post=sent.append), alarm)).post(status_with(step=1))
+        await outbox.flush()
+
+    asyncio.run(answer())
+    assert [each.ledger.trouble for each in sent] == ["no disk"]
 
 
 def test_a_high_water_mark_is_never_taken_for_that_of_the_next_generation(rig):

@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from qshard.cluster.admin.standing import init_cluster
 from qshard.cluster.coordinator.sharing import SharingProof
+from qshard.cluster.coordinator.witnesses import mark_of
+from qshard.cluster.etcd import witness
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.wire.cluster_file import OwnEtcd, SharedDirectory, read_cluster_file, write_cluster_file
@@ -25,7 +27,7 @@ IMPATIENT = replace(QUICK, ledger_s=4)
 def start_with_own_folder(cluster, index):
     """As on a machine where the ledger's path leads to a local disk."""
     shared, cluster.path = cluster.path, cluster.folder / f"own{index}.toml"
-    ledger = SharedDirectory(str(cluster.folder / f"own{index}"))
+    ledger = SharedDirectory(str(cluster.folder / f"own{index}"), "/")
     write_cluster_file(cluster.path, replace(cluster.file, ledger=ledger))
     cluster.start(index, slots=4)
     cluster.path = shared
@@ -51,7 +53,7 @@ def test_a_new_cluster_file_keeps_the_ledger_folder_beside_it(tmp_path):
     (tmp_path / "cluster-data/ledger").mkdir(parents=True)
     init_cluster(tmp_path / "cluster.toml", ["a", "b", "c"])
     ledger = read_cluster_file(tmp_path / "cluster.toml").ledger
-    assert ledger == SharedDirectory(str(tmp_path / "cluster-data/ledger"))
+    assert ledger == SharedDirectory(str(tmp_path / "cluster-data/ledger"), "/")
 
 
 def test_a_new_machine_that_lacks_the_mount_begins_no_ledger(tmp_path, monkeypatch):
@@ -70,6 +72,38 @@ def test_a_new_machine_that_lacks_the_mount_begins_no_ledger(tmp_path, monkeypat
     require("container", shared / "ledger")
     open_ledger(cluster).cluster_log("leader").append(0, b"")
     require("file server")
+
+
+@pytest.mark.parametrize("mount", [None, "/a/former/disk"])
+def test_a_file_that_names_no_mount_of_its_ledger_begins_none(tmp_path, mount):
+    made = init_cluster(tmp_path / "cluster.toml")
+    cluster = replace(made, ledger=replace(made.ledger, mount=mount))
+    proof = SharingProof(cluster, 0, ledger := open_ledger(cluster), tmp_path)
+    with pytest.raises(QshardError, match="names no `mount`"):
+        proof.require()
+    ledger.cluster_log("leader").append(0, b"")
+    proof.require()
+
+
+def test_a_file_of_an_earlier_release_asks_for_a_permit(tmp_path):
+    init_cluster(path := tmp_path / "cluster.toml", ledger="etcd")
+    path.write_text(path.read_text().replace("needs_permit = true\n", ""))
+    assert "needs_permit" not in path.read_text() and read_cluster_file(path).ledger.needs_permit
+
+
+def test_a_coordinator_finds_its_ledger_at_a_new_path_or_begins_none(tmp_path):
+    def require(path, cluster):
+        moved = replace(cluster, ledger=SharedDirectory(str(tmp_path / path), "/"))
+        SharingProof(moved, 0, open_ledger(moved), tmp_path).require()
+
+    require("old", cluster := init_cluster(tmp_path / "cluster.toml"))
+    seen = witness.Testimony((1, 5), "w" * 16, 1, mark_of(cluster))
+    witness.remember(tmp_path / witness.HIGH_WATER_FILE, seen)
+    with pytest.raises(QshardError, match="does not find the ledger that it knew"):
+        require("bare", cluster)
+    (tmp_path / "old").rename(tmp_path / "new")
+    require("new", cluster)
+    require("of another cluster", init_cluster(tmp_path / "other.toml"))
 
 
 @pytest.mark.parametrize("size", [2, 3])

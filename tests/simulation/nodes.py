@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 from qshard.cluster.coordinator.main import CoordinatorProcess
 from qshard.cluster.node.agent import Agent
+from qshard.cluster.protocol.seats import SeatFinder
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import cluster_file
@@ -156,8 +157,10 @@ class Node:
             await agent.run(supervisor)
             self.on_agent_end()
 
-        agent = self._agent = Agent(self._settings, StandInForkServer, StandInCopier)
-        self.agent = self._start("agent", run)
+        self.agent, file = self._start("agent", run), self.cluster.file
+        store = file.store and self.cluster.store.ledger_of(self.agent, self.cluster)
+        parts = StandInForkServer, StandInCopier, SeatFinder(file, store)
+        agent = self._agent = Agent(self._settings, *parts)
 
     def _start_coordinator(self):
         def open_ledger(*_):

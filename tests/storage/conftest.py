@@ -24,7 +24,9 @@ def minio(tmp_path_factory):
 @pytest.fixture(params=["directory", "etcd", "store", "bucket"])
 def ledger(request, tmp_path):
     if request.param == "bucket":
-        return BucketStore(request.getfixturevalue("minio").new_bucket(), "identity")
+        store = BucketStore(request.getfixturevalue("minio").new_bucket(), "identity")
+        store.write_label()
+        return store
     if request.param == "store":
         (store := FolderStore(tmp_path / "ledger", "identity")).write_label()
         return store

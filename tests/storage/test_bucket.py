@@ -38,9 +38,15 @@ def bucket(minio):
     return minio.new_bucket()
 
 
+def log_in(bucket):
+    if not (store := BucketStore(bucket, "identity")).read_label():
+        store.write_label()
+    return store.run_log("run")
+
+
 def register_in(bucket, *values):
     """Of a process of its own, which has read the log and added these."""
-    register = Register(BucketStore(bucket, "identity").run_log("run"), str)
+    register = Register(log_in(bucket), str)
     register.load()
     for value in values:
         register.store(value)
@@ -92,7 +98,7 @@ def test_a_writer_whose_reply_is_lost_does_not_overwrite_its_successor(minio, bu
 
 
 def test_a_late_first_entry_does_not_revive_a_deleted_run(minio, bucket):
-    name, held = BucketStore(bucket, "identity").run_log("run"), []
+    name, held = log_in(bucket), []
     with through_proxy(minio, once(HEAD, lambda forward: suffer("late", forward, held.append))):
         assert name.nested("a").append(0, b"first")
     name.remove_nested("a")

@@ -281,7 +281,8 @@ def test_any_error_inside_a_reply_is_that_of_a_request(minio, monkeypatch):
 
 
 def test_pages_in_a_bucket_are_read_side_by_side(minio):
-    log = BucketStore(minio.new_bucket(), "identity").run_log("a")
+    (store := BucketStore(minio.new_bucket(), "identity")).write_label()
+    log = store.run_log("a")
     run, meeting = begun_run(log), threading.Barrier(2)
     for _ in range(2 * PAGE_ROWS + 1):
         commit_step(run)

@@ -116,9 +116,9 @@ def test_an_entry_under_another_number_is_damaged(log):
 
 def test_a_newer_format_is_not_taken_for_damage(log, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(envelope, "_HEADER", b"qshard\x00\x08")
+        patch.setattr(envelope, "_HEADER", b"qshard\x00\x63")
         Register(log, str).store("value")
-    with pytest.raises(InputError, match=r"format 8.*Upgrade"):
+    with pytest.raises(InputError, match=r"format 99.*Upgrade"):
         Register(log, str).load()
 
 

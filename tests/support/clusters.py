@@ -215,7 +215,9 @@ class StandingCluster:
             coordinators=tuple(
                 Coordinator("127.0.0.1", *ports[i::coordinators]) for i in range(coordinators)
             ),
-            ledger=OwnEtcd() if ledger == "etcd" else SharedDirectory(str(folder / "ledger")),
+            ledger=OwnEtcd(needs_permit=False)
+            if ledger == "etcd"
+            else SharedDirectory(str(folder / "ledger"), "/"),
             timeouts=timeouts,
             **settings,
         )

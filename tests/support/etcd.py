@@ -96,7 +96,7 @@ class EtcdCluster:
         self.file = ClusterFile(
             data_folder=str(folder),
             coordinators=tuple(Coordinator("127.0.0.1", *ports[i::size]) for i in range(size)),
-            ledger=OwnEtcd(),
+            ledger=OwnEtcd(needs_permit=False),
             timeouts=Timeouts(**timeouts),
         )
         self.everyone = range(size)

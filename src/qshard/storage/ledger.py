@@ -158,8 +158,24 @@ class Ledger(Protocol):
     def close(self) -> None: ...
 
 
-class StoreLedger(Ledger, Protocol):
+class TalliedLedger(Ledger, Protocol):
+    """A ledger that refuses a run whose log has gone back by itself."""
+
+    def raise_tallies(self) -> None:
+        """Note the end of each log that could go back by itself."""
+
+    def lower_tallies(self) -> None:
+        """Accept every run as it now is, even if it has gone back or has gone."""
+
+
+class StoreLedger(TalliedLedger, Protocol):
     """The ledger of a store, which is known by its label."""
+
+    def confirm_writes(self) -> None:
+        """Call this before entries are reported. Raises `FencedError` if they may be astray."""
+
+    def is_of_other_kind(self) -> bool:
+        """Tell whether this bucket holds a folder's files, or this folder a bucket's objects."""
 
     def read_label(self) -> str | None:
         """Read the identity of the cluster that this store belongs to, if any."""
@@ -174,17 +190,11 @@ class StoreLedger(Ledger, Protocol):
         """Describe the place's settings that would lose data or waste money, where they show."""
 
 
-class WitnessedLedger(Ledger, Protocol):
+class WitnessedLedger(TalliedLedger, Protocol):
     """The ledger of a cluster with fixed coordinators, which they compare with what they knew."""
 
     def log_ends(self) -> dict[Path, int | None]:
         """Find the newest entry's number of each log that can be written while others cannot."""
-
-    def raise_tallies(self) -> None:
-        """Note the end of each log that could go back by itself."""
-
-    def lower_tallies(self) -> None:
-        """Accept every run as it now is, even if it has gone back or has gone."""
 
     def high_water(self) -> HighWaterMark:
         """Read the term and index of a committed entry, in a ledger that is replicated."""

@@ -50,7 +50,7 @@ class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
     medium: ClassVar[Medium] = "directory"
     path: str
     mount: str | None = None
-    """The mount point that `cluster init` found above `path`. No ledger is begun without it."""
+    """The mount point above `path`, or "/". No ledger is begun unless it is named and mounted."""
 
     def __post_init__(self) -> None:
         self._expand_paths("path")
@@ -60,12 +60,11 @@ class OwnEtcd(_Table, frozen=True, tag_field="kind", tag="etcd"):
     """Each coordinator node runs one etcd member on its own disk."""
 
     medium: ClassVar[Medium] = "etcd"
-    needs_permit: bool = False
+    needs_permit: bool = True
     """Whether members that are all empty wait for a permit before they begin a ledger.
 
-    Replaced machines then never pass for a new cluster. It is off unless `cluster init` wrote the
-    file, since no other file has a permit for its first start. Turn it on in those after that
-    start (journal/founding-permit.md).
+    Replaced machines then never pass for a new cluster. Turn it off only for a cluster that is
+    made afresh at each start (journal/founding-permit.md).
     """
 
 

@@ -40,7 +40,7 @@ def cluster_file(members, **timeouts):
         coordinators=tuple(
             Coordinator(host_of(number), 7000, 7001, 7002, 7003) for number in members
         ),
-        ledger=OwnEtcd(),
+        ledger=OwnEtcd(needs_permit=False),
         timeouts=Timeouts(regroup_s=5, **timeouts),
     )
 

@@ -102,15 +102,14 @@ def init_cluster(
         extra = {name: base + 1 + i for i, name in enumerate(names)} if ledger == "etcd" else {}
         coordinators.append(Coordinator(host=host, port=base, **extra))
     folder = Path(ledger_folder or home / "ledger").absolute()
-    is_mounted = ledger_folder and mount_of(folder).parents
-    directory = SharedDirectory(str(folder), str(mount_of(folder)) if is_mounted else None)
+    directory = SharedDirectory(str(folder), str(mount_of(folder)) if ledger_folder else "/")
     cluster = ClusterFile(
         listen=listen_address(hosts, listen),
         exchange_network=exchange_network,
         data_folder=str(Path(data_folder or home / "nodes").absolute()),
         shard_folder=shard_folder and str(Path(shard_folder).absolute()),
         coordinators=tuple(coordinators),
-        ledger=OwnEtcd(needs_permit=True) if ledger == "etcd" else directory,
+        ledger=OwnEtcd() if ledger == "etcd" else directory,
     )
     write_cluster_file(path, cluster)
     if cluster.shard_folder:
@@ -279,18 +278,18 @@ def _end_through_store(cluster: ClusterFile) -> None:
     finder, timeouts = SeatFinder(cluster), cluster.timeouts
     seats, left_for = finder.find(), None
     deadline = time.monotonic() + _LEASES_TO_TAKE_OVER * timeouts.lease_s
-    while all((outcomes := _tell_to_end(cluster, seats, set())).values()):
+    while all((outcomes := _tell_to_end(cluster, seats, set(), finder)).values()):
         said = "; ".join(f"{one.host}:{one.port}: {error}" for one, error in outcomes.items())
         is_refused = any(isinstance(error, AuthenticationError) for error in outcomes.values())
         if is_refused and not finder.shares_secret:
             raise InputError(f"the cluster refused this client, and may still run: {said}")
         if left_for is None:
             finder.leave_down_order()
-            left_for = finder.entry_number
+            left_for = finder.mark.number
         is_over, tried = time.monotonic() > deadline, seats
         time.sleep(timeouts.heartbeat_s)
         if (seats := finder.find()) == tried and is_over:
-            if finder.entry_number == left_for:
+            if finder.mark.number == left_for:
                 return
             raise QshardError(f"the cluster runs, but no coordinator can be reached: {said}")
 
@@ -302,7 +301,10 @@ def _is_loopback(host: str) -> bool:
 
 
 def _tell_to_end(
-    cluster: ClusterFile, coordinators: Sequence[Coordinator], told: set[Coordinator]
+    cluster: ClusterFile,
+    coordinators: Sequence[Coordinator],
+    told: set[Coordinator],
+    finder: SeatFinder | None = None,
 ) -> _Outcomes:
     """Tell these coordinators to end, and add to `told` those whose nodes they have told.
 
@@ -312,10 +314,13 @@ def _tell_to_end(
     for coordinator in coordinators:
         try:
             with closing(dial(cluster, coordinator)) as channel:
-                channel.send(orders.Shutdown(), cluster.timeouts.connect_s)
+                order = orders.Shutdown(lease=finder.read_mark() if finder else None)
+                channel.send(order, cluster.timeouts.connect_s)
                 reply: object = orders.KeepAlive()
                 while isinstance(reply, orders.KeepAlive):
                     reply = channel.receive(cluster.timeouts.connect_s)
+                if isinstance(reply, calls.Standby):
+                    raise ConnectionError(reply.reason)
                 ended = reply.ended if isinstance(reply, calls.Done) else ()
                 told.update(one for n, one in enumerate(cluster.coordinators) if n in ended)
         except OSError as error:

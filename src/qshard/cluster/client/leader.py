@@ -2,6 +2,7 @@
 
 import errno
 import math
+import sys
 import time
 from collections.abc import Callable, Generator
 from contextlib import closing, suppress
@@ -24,7 +25,7 @@ from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Committed, Event, Notice
 from qshard.cluster.protocol.releases import MixedReleasesError
-from qshard.cluster.protocol.seats import SeatFinder
+from qshard.cluster.protocol.seats import OTHER_STORE, SeatFinder
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.storage.ledger import DamagedError, UnavailableError
 from qshard.wire.blocking import BlockingChannel
@@ -88,6 +89,8 @@ class Leader:
         self._coordinators = list(cluster.coordinators)
         self._finder = (finder or SeatFinder(cluster)) if cluster.store else None
         self._looks_again_at = -math.inf
+        self._proven: orders.LeaseMark | None = None
+        """The mark that a leader has last accepted."""
         self._idle: list[tuple[Coordinator, BlockingChannel[calls.FromLeader]]] = []
         self._exists = is_starting
         """Until the cluster has been heard from, its absence is not waited out."""
@@ -194,12 +197,15 @@ class Leader:
     def exchange(self, call: calls.Call) -> Generator[Event | None, None, calls.Reply]:
         """One try, with one coordinator. If it fails, the next try goes to another."""
         coordinator, channel, has_progress, message = self._first_to_try(), None, False, None
+        existed, shown = self._exists, None
         try:
             try:
                 coordinator, channel = self._idle.pop()
             except IndexError:
                 self._channels.add(channel := self._dial(self._cluster, coordinator))
                 channel.preface = [calls.Greeting(__version__)]
+                if shown := self._mark_to_show():
+                    channel.preface.append(orders.KeepAlive(lease=shown))
                 if (members := self._cluster.etcd_members) or self._seen.generation:
                     may_found = not self._was_answered and self.permit.is_given()
                     report = calls.PositionReport(
@@ -221,6 +227,7 @@ class Leader:
                 if isinstance(message, orders.KeepAlive):
                     _log(self._trouble.hear, message.trouble)
                 if isinstance(message, calls.Standby):
+                    self._exists = existed or message.reason != OTHER_STORE
                     _log(partial(self._trouble.hear, is_of_run=message.is_of_run), message.trouble)
                     raise (RunFolderError if message.is_of_run else ConnectionError)(message.reason)
                 if isinstance(message, progress.Progress):
@@ -251,6 +258,7 @@ class Leader:
                 raise ConnectionError("another program now has the leader's address") from error
             raise
         self._idle.append((coordinator, channel))
+        self._proven = shown or self._proven
         self._note_answer()
         if isinstance(message, calls.Error):
             raise message.exception()
@@ -275,6 +283,19 @@ class Leader:
         for coordinator in self._coordinators:
             return coordinator
         raise ConnectionError("the store names none")
+
+    def _mark_to_show(self) -> orders.LeaseMark | None:
+        """Read a store's lease once the line stands. Its coordinator must know no later entry.
+
+        While the store does not answer, a leader that has answered before needs no new proof.
+        """
+        try:
+            return self._finder.read_mark() if self._finder else None
+        except (UnavailableError, DamagedError) as error:
+            _log(self._trouble.hear, str(error))
+            if not self._proven:
+                raise ConnectionError(str(error)) from error
+            return orders.LeaseMark(self._proven.holder, sys.maxsize)
 
     def _note(self, seen: Testimony) -> None:
         """Keep the later of two high-water marks, since a thread may read its answer late."""

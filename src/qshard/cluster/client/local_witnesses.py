@@ -16,11 +16,9 @@ def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
     files: list[Path] = []
     with suppress(OSError):  # Whoever may read the ledger need not be let into the nodes' folders.
         files = sorted(Path(cluster.data_folder).glob(f"*/{HIGH_WATER_FILE}"))
-    heard = {
-        path.parent.name: seen
-        for path in files
-        if (seen := recall(path)).high_water != NOWHERE and seen.cluster == mark_of(cluster)
-    }
+    recalled = {path.parent.name: recall(path) for path in files}
+    heard = {node: seen for node, seen in recalled.items() if seen.cluster}
+    heard = {node: seen for node, seen in heard.items() if seen.high_water != NOWHERE}
     if not heard:
         return ""
     try:
@@ -29,6 +27,7 @@ def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
         return str(error)
     silenced_before = read_override(ledger.cluster_log(OVERRIDE_LOG)).value or 0
     for node, seen in heard.items():
-        if seen.stamp >= silenced_before and not seen.is_covered_by(*reading):
+        is_ours = seen.is_about(mark_of(cluster), reading[0].generation)
+        if is_ours and seen.stamp >= silenced_before and not seen.is_covered_by(*reading):
             return f"the node {node} has seen later entries"
     return ""

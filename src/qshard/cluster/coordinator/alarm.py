@@ -99,6 +99,8 @@ class Alarm:
         record, high_water = self._marks.read()
         if self.record.generation and not record.generation:
             raise UnavailableError("the ledger is empty all of a sudden. Check the way to it")
+        self._witnesses.generation = record.generation
+        heard = set(filter(self._witnesses.concerns, heard))
         lacking = {seen for seen in heard if not seen.is_covered_by(record, high_water)}
         override = self._witnesses.silenced_before
         if (
@@ -150,7 +152,7 @@ class Alarm:
             return await self._comes_to_hold(witness, seen)
         return is_held
 
-    async def catch_up(self, fact: object = None) -> bool:
+    async def catch_up(self, fact: object = None, is_in_haste: bool = False) -> bool:
         """Wait until `testimony` covers all that is committed now. False if that takes long.
 
         The time for which checks have been failing counts as waited.
@@ -161,6 +163,7 @@ class Alarm:
         self._has_news |= is_news
         self._is_wanted.set()
         timeout_s = max(self._timeouts.lease_s, self._timeouts.ledger_s)
+        timeout_s = min(timeout_s, self._timeouts.lease_s / 2) if is_in_haste else timeout_s
         failing_s = max(0.0, clock.now() - self._failing_since)
         is_covered = await clock.wait_for(self._next_check, max(0.0, timeout_s - failing_s))
         if is_covered and is_news and fact is not None:
@@ -228,7 +231,8 @@ class Alarm:
         )
         self._marks.accept_runs()
         # Another leader's clock may have been ahead of this one's.
-        shown = (seen.stamp for _, seen in self._witnesses.testimonies())
+        heard = (seen for _, seen in self._witnesses.testimonies())
+        shown = (seen.stamp for seen in heard if self._witnesses.concerns(seen))
         register.store(1 + max(before, _stamp_now(), *shown))
         if names:
             log.warning(
@@ -240,9 +244,9 @@ class Alarm:
         return read_override(self._ledger.cluster_log(OVERRIDE_LOG))
 
     def _holds(self, seen: Testimony) -> bool:
-        record, own, high_water = self._checked
+        record, _, high_water = self._checked
         is_silenced = seen.stamp < self._witnesses.silenced_before
-        is_foreign = seen.cluster not in ("", own.cluster)
+        is_foreign = not self._witnesses.concerns(seen)
         return is_silenced or is_foreign or seen.is_covered_by(record, high_water)
 
 

@@ -16,7 +16,7 @@ from qshard.cluster.coordinator.absences import Absences
 from qshard.cluster.coordinator.machine_speeds import StoredSpeed
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth, Quarantine
-from qshard.cluster.protocol.orders import KeepAlive
+from qshard.cluster.protocol.orders import KeepAlive, LeaseMark
 from qshard.cluster.protocol.seats import LeaseSeats
 from qshard.errors import QshardError
 from qshard.forecast.measured import Speeds
@@ -56,8 +56,6 @@ class Lease(LeaseSeats, frozen=True):
     """The highest number that has left `drain_numbers`."""
     away_s: dict[str, int] = field(name="away_s", default_factory=dict)
     """For how long each absent machine with a drain, a lift or a quarantine has been away."""
-    holder: str = field(name="holder", default="")
-    """In a store, the instance of the leader's node."""
     waiting: tuple[str, ...] = field(name="waiting", default=())
     """The runs of the `queue` that lately had no ranks. A new leader reads the others first."""
 
@@ -152,6 +150,11 @@ class Election:
         """Before this, the agents could not know that this coordinator may lead."""
         self.known_to_all_at = -math.inf
         """By then, each node has read in the store that this coordinator leads."""
+
+    @property
+    def mark(self) -> LeaseMark | None:
+        """The last entry of a store's lease that this coordinator knows. None while it rests."""
+        return None
 
     def word(self, keep_alive: KeepAlive) -> KeepAlive:
         """Add to a keep-alive what the agents cannot find in the cluster file."""

@@ -13,7 +13,7 @@ from typing import Protocol
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from qshard.cluster.etcd.witness import Testimony, recall, remember
+from qshard.cluster.etcd.witness import LEDGER_DIGITS, Testimony, recall, remember
 from qshard.storage.disk import is_full_disk, leave_to_backup
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import (
@@ -22,6 +22,7 @@ from qshard.storage.ledger import (
     FencedError,
     HighWaterMark,
     Ledger,
+    StoreLedger,
     UnavailableError,
     UnreadableError,
     WitnessedLedger,
@@ -30,7 +31,6 @@ from qshard.storage.register import Register
 from qshard.storage.spare_room import has_spare_room
 
 _KEPT_GENERATIONS = 64
-_LEDGER_DIGITS = 8
 _NEW, _UPGRADED_EMPTY, _UPGRADED_WITH_RUNS = "wxy"
 """Begin a ledger's identity, in the order in which its snapshots can follow each other."""
 
@@ -97,7 +97,7 @@ class CountedRecord(GenerationRecord, frozen=True):
 
         One that was led before it had an identity may be a snapshot of another such ledger.
         """
-        is_foreign = generation[:_LEDGER_DIGITS] != self.generation[:_LEDGER_DIGITS]
+        is_foreign = generation[:LEDGER_DIGITS] != self.generation[:LEDGER_DIGITS]
         may_be_its_past = _NEW < self.generation[:1] <= generation[:1]
         is_held = GenerationRecord.covers(self, generation, high_water, own_high_water)
         return is_held or (is_foreign and not may_be_its_past) or high_water <= self.forgotten
@@ -126,13 +126,7 @@ class _GenerationNote(Struct, frozen=True):
 
 
 class BareMarks:
-    """The `HighWaterMarks` of a ledger that has only its logs, as a store does.
-
-    It gets its identity after its first lease, so an emptied one counts as its own past.
-    """
-
-    resting_heartbeats = 20
-    """A check is five requests, and a bucket charges for each."""
+    """The `HighWaterMarks` of a ledger that has only its logs."""
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
@@ -186,9 +180,6 @@ class BareMarks:
                     raise
                 return
 
-    def accept_runs(self) -> None:
-        """Do nothing, since no run is refused by itself."""
-
     def _store(self, register: Register[CountedRecord], record: CountedRecord) -> None:
         """Add an entry. Note its mark in a file, or else its generation in another log."""
         register.store(record)
@@ -234,6 +225,24 @@ class BareMarks:
         return Register(self._ledger.cluster_log("position"), CountedRecord)
 
 
+class StoreMarks(BareMarks):
+    """The `HighWaterMarks` of a store.
+
+    It gets its identity after its first lease, so an emptied one counts as its own past.
+    """
+
+    resting_heartbeats = 20
+    """A check is six requests, and a bucket charges for each."""
+    _ledger: StoreLedger
+
+    def advance(self) -> None:
+        self._ledger.confirm_writes()
+        super().advance()
+
+    def accept_runs(self) -> None:
+        self._ledger.lower_tallies()
+
+
 class CountedMarks(BareMarks):
     """The `HighWaterMarks` of a folder or a site's etcd, with fixed coordinators."""
 
@@ -258,7 +267,7 @@ def _first_record(origin: str) -> CountedRecord:
 
 
 def _generation_after(generation: str) -> str:
-    return generation[:_LEDGER_DIGITS] + secrets.token_hex(4)
+    return generation[:LEDGER_DIGITS] + secrets.token_hex(4)
 
 
 def _intact_record(register: Register[CountedRecord]) -> CountedRecord | None:

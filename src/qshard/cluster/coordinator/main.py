@@ -23,9 +23,9 @@ from qshard.cluster.coordinator.clones import CloneGuard
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
 from qshard.cluster.coordinator.high_water_marks import (
-    BareMarks,
     CountedMarks,
     RaftMarks,
+    StoreMarks,
 )
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.outbox import Outbox
@@ -44,6 +44,7 @@ from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.kernels import KernelHolders, KernelRequest
 from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.releases import MixedReleasesError
+from qshard.cluster.protocol.seats import OTHER_STORE
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.generation_record import read_record
@@ -53,6 +54,7 @@ from qshard.storage.ledger import (
     FencedError,
     Ledger,
     StoreLedger,
+    TalliedLedger,
     UnavailableError,
     WitnessedLedger,
     is_answering,
@@ -92,7 +94,7 @@ def main(settings: NodeSettings, supervisor: socket.socket) -> None:
     run(CoordinatorProcess(settings).run(supervisor))
 
 
-async def _note_runs(ledger: WitnessedLedger) -> None:
+async def _note_runs(ledger: TalliedLedger) -> None:
     """Guard the runs that came with a copy or from an earlier release, and then rest."""
     with suppress(UnavailableError):
         await asyncio.to_thread(ledger.raise_tallies)
@@ -166,13 +168,14 @@ class CoordinatorProcess:
         node = self._settings
         ledger = await asyncio.to_thread(self._open_store, store, self._timeouts)
         election = StoreElection(ledger, node, self._agents.__len__, self._tell_all, self._end_node)
-        alarm = Alarm(node, ledger, BareMarks(ledger), self._witnesses)
+        alarm = Alarm(node, ledger, StoreMarks(ledger), self._witnesses)
         self._election, self._alarm = election, alarm
         alarm.inherit_objection()
 
         async def lead() -> None:
             await election.win(self._agents.values(), partial(require_store, store, ledger))
-            await self._hold(ledger, first=alarm.await_consent())
+            holding = self._hold(ledger, first=alarm.await_consent())
+            await self._exit_after_first(holding, _note_runs(ledger))
 
         await self._exit_after_first(alarm.keep_obeying(), lead())
 
@@ -290,7 +293,8 @@ class CoordinatorProcess:
 
     @property
     def _welcome(self) -> orders.Welcome:
-        return orders.Welcome(self._term, self._settings.name, self._settings.cluster.etcd_members)
+        name, cluster, mark = self._settings.name, self._settings.cluster, self._election.mark
+        return orders.Welcome(self._term, name, cluster.etcd_members, mark, cluster.shares_shards)
 
     @property
     def _trouble(self) -> str:
@@ -352,11 +356,19 @@ class CoordinatorProcess:
                 channel.post(orders.KeepAlive(silences=silences))
 
     async def _serve(self, channel: Channel[Any]) -> None:
+        known = self._election.mark
         first = await channel.receive(self._timeouts.silence_s)
+        shown = first.lease if isinstance(first, orders.Shutdown) else None
         if isinstance(first, calls.Greeting) and first.release == __version__:
             first = await channel.receive(self._timeouts.silence_s)
+            if isinstance(first, orders.KeepAlive):
+                shown, first = first.lease, await channel.receive(self._timeouts.silence_s)
         elif isinstance(first, _FROM_CLIENTS) and not isinstance(first, orders.Shutdown):
             await self._turn_away(channel, first)
+            return
+        if shown and not (known and shown.bears_out(known) and self._knows_holder_of(shown)):
+            await self._await_call(channel, first)
+            channel.post(calls.Standby(OTHER_STORE))
             return
         if isinstance(first, calls.PositionReport):
             report, first = first, await channel.receive(self._timeouts.silence_s)
@@ -380,12 +392,20 @@ class CoordinatorProcess:
         else:
             await self._serve_client(channel, first)
 
+    def _knows_holder_of(self, shown: orders.LeaseMark) -> bool:
+        """Tell whether no term has begun here since a client's reading."""
+        return not self._leading or shown.holder == self._election.lease.holder
+
+    async def _await_call(self, channel: Channel[Any], message: object) -> None:
+        """Read on, since a client reads no answer before it has sent all of its call."""
+        with suppress(WireError):
+            while not isinstance(message, calls.Call):
+                message = await channel.receive(self._timeouts.silence_s)
+
     async def _turn_away(self, channel: Channel[Any], message: object) -> None:
         """Refuse a client of another release. A standby leaves that to the leader."""
         theirs = message.release if isinstance(message, calls.Greeting) else "0.4.0 or earlier"
-        with suppress(WireError):  # It reads no answer before it has sent all of its call.
-            while not isinstance(message, calls.Call):
-                message = await channel.receive(self._timeouts.silence_s)
+        await self._await_call(channel, message)
         error = MixedReleasesError.between(theirs, __version__)
         channel.post(calls.Error.of(error) if self._leading else calls.Standby())
 
@@ -496,7 +516,7 @@ class CoordinatorProcess:
                 handler.scheduler.release_idle(*computed, is_between_plans=False)
 
     async def _answer(self, handler: CallHandler, channel: Channel[Any], call: calls.Call) -> None:
-        outbox = Outbox(channel, self._alarm)
+        outbox = Outbox(channel, None if isinstance(call, calls.Compute) else self._alarm)
         self._callers.add(channel)
         try:
             outbox.post(await self._reply_to(handler, call, outbox))

@@ -6,9 +6,9 @@ coordinators. So a folder that one machine has for itself, or an empty mount poi
 while a shared one can later be led by any coordinator alone.
 
 That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
-leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it. Nor
-does it help another to. A coordinator that has no mark yet heeds that objection, and also that of
-one which still finds its mark, in another ledger. It also requires the mount that its file names.
+leaves a mark in the ledger and keeps its name, and leads nothing that lacks it, even at a new path.
+Nor does it help another to. A coordinator that has no mark yet heeds that objection, and also that
+of one which still finds its mark, in another ledger. It also requires a mount that its file names.
 """
 
 import asyncio
@@ -21,11 +21,13 @@ from pathlib import Path
 from msgspec import Struct, field
 
 from qshard import codec
+from qshard.cluster.coordinator.witnesses import mark_of
 from qshard.cluster.etcd.labels import read_label, write_label
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
 from qshard.storage.disk import disk_access, mount_of
-from qshard.storage.ledger import LEASE_LOG, UnavailableError, WitnessedLedger
+from qshard.storage.ledger import LEASE_LOG, NOWHERE, UnavailableError, WitnessedLedger
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile
@@ -108,6 +110,7 @@ class SharingProof:
         self._is_misled = False
         """That is another etcd than this node knew. The client stays with it until it ends."""
         self._mark_file, self._is_marked = folder / _MARK_FILE, False
+        self._high_water_file = folder / HIGH_WATER_FILE
         if mark := self._mark():
             ledger.prefer(mark.etcd)
 
@@ -176,15 +179,21 @@ class SharingProof:
 
         If all coordinators are new, only the file tells a missing disk from a first start.
         """
-        if not ((choice := self._cluster.shared_directory) and choice.mount):
+        if not (choice := self._cluster.shared_directory):
             return
-        folder, mount = Path(choice.path).resolve(), Path(choice.mount)
-        is_missing = folder.is_relative_to(mount) and mount_of(folder) in mount.parents
-        if is_missing and not self._ledger.cluster_log(LEASE_LOG).entries():
+        folder, mount = Path(choice.path).resolve(), Path(choice.mount or "/").resolve()
+        if not (choice.mount and folder.is_relative_to(mount)):
+            doubt = "has a cluster file that names no `mount` above its ledger folder"
+        elif mount_of(folder) in mount.parents:
+            doubt = f"has nothing mounted at {choice.mount}"
+        else:
+            return
+        if not self._ledger.cluster_log(LEASE_LOG).entries():
             raise UnsharedLedgerError(
-                f"{self._describe([self._index])} has nothing mounted at {mount}, and finds no "
-                f"ledger in {choice.path}. Mount it. To begin an empty ledger on the local disk, "
-                "remove the line `mount` from the cluster file and restart the node"
+                f"{self._describe([self._index])} {doubt}, and finds no ledger in {choice.path}. "
+                "If its disk is missing, mount it. To begin an empty ledger there, put "
+                f'mount = "{mount_of(folder)}" under [ledger] in the cluster file, and restart '
+                "the node"
             )
 
     def _claim(self, newcomer: int) -> str:
@@ -213,6 +222,12 @@ class SharingProof:
         mark = read_label(self._mark_file, _Mark)
         return mark if mark and mark.place == self._marked_place() else None
 
+    def _former_mark(self) -> _Mark | None:
+        """Find the mark that this cluster's runs had at another place. They may have been moved."""
+        mark, seen = read_label(self._mark_file, _Mark), recall(self._high_water_file)
+        had_runs = seen.high_water != NOWHERE and seen.cluster == mark_of(self._cluster)
+        return mark if mark and had_runs and bool(mark.etcd) == bool(self._etcd) else None
+
     def _marked_place(self) -> str:
         return f"etcd {site.prefix}" if (site := self._cluster.site_etcd) else self._place()
 
@@ -225,7 +240,7 @@ class SharingProof:
     def _objection(self) -> str:
         """Empty unless this node knew another ledger at this place. Then it vouches for nobody."""
         self._identify()
-        mark = self._mark()
+        mark = self._mark() or self._former_mark()
         if not mark or (mark.etcd == self._etcd and self._objects.get(mark.name) is not None):
             return ""
         self._is_misled = mark.etcd != self._etcd

@@ -19,7 +19,7 @@ from qshard.cluster.coordinator.election import Lease, LeaseWatch, LedgerElectio
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.node.settings import NodeSettings
-from qshard.cluster.protocol.orders import Endpoint, KeepAlive
+from qshard.cluster.protocol.orders import Endpoint, KeepAlive, LeaseMark
 from qshard.cluster.protocol.seats import DownOrder, down_orders, secret_mark
 from qshard.errors import QshardError
 from qshard.storage.ledger import LEASE_LOG, DamagedError, FencedError, Ledger
@@ -74,10 +74,16 @@ class StoreElection(LedgerElection):
         self._on_duty_at = -math.inf
         """When the store last showed that this coordinator leads or stands by."""
         self._random = random.Random(settings.instance)
+        self._read: LeaseMark | None = None
+
+    @property
+    def mark(self) -> LeaseMark | None:
+        has_won = self.entry_number >= 0
+        return LeaseMark(self.lease.holder, self.entry_number) if has_won else self._read
 
     def word(self, keep_alive: KeepAlive) -> KeepAlive:
         is_on_duty = clock.now() - self._on_duty_at < self._timeouts.lease_s
-        return replace(keep_alive, seats=self._seats, is_on_duty=is_on_duty)
+        return replace(keep_alive, seats=self._seats, is_on_duty=is_on_duty, lease=self.mark)
 
     async def win(
         self,
@@ -91,9 +97,10 @@ class StoreElection(LedgerElection):
         while True:
             if not own_agent().wants_lease:
                 self._publish((), is_on_duty=False)
-                self.complaint = ""
+                self.complaint, self._read = "", None
                 await asyncio.sleep(self._timeouts.heartbeat_s / _POLLS_PER_HEARTBEAT)
                 continue
+            self._read = self._read or LeaseMark()
             try:
                 if await self._watch(keep_alives, own_agent, require_ledger):
                     return
@@ -128,6 +135,7 @@ class StoreElection(LedgerElection):
         while True:
             seen = await self._in_thread(self._register.load) or Lease()
             self.complaint, own = "", own_agent()
+            self._read = LeaseMark(seen.holder, self._register.number)
             if own.misses_leader and await self._in_thread(self._is_ordered_down):
                 self._end_node()
                 await asyncio.sleep(self._timeouts.heartbeat_s)

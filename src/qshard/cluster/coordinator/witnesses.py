@@ -35,14 +35,18 @@ class Witnesses:
         """The file by which an operator discards what the witnesses know of."""
         self.silenced_before = 0
         """The stamp of the ledger's last `sole-survivor`, once it has been read."""
+        self.generation = ""
+        """The ledger's, once it has been read."""
         self._heard: dict[object, dict[str, Testimony]] = {}
         """The first few of each generation and ranking. Other threads read the inner tables."""
 
     def hear(self, witness: str, seen: Testimony) -> None:
-        if seen.high_water == NOWHERE or seen.cluster not in ("", self.cluster):
+        if seen.high_water == NOWHERE:
             return
         for rank in _RANKINGS:
-            known = self._heard.get(subject := (seen.generation, seen.ledger, rank), {})
+            known = self._heard.get(
+                subject := (seen.cluster, seen.generation, seen.ledger, rank), {}
+            )
             known = known | {witness: max(seen, known.get(witness, seen), key=rank)}
             ranks = {name: rank(each) for name, each in known.items()}
             first = sorted(ranks, key=ranks.__getitem__, reverse=True)[: _MOST_NAMES + 1]
@@ -51,9 +55,14 @@ class Witnesses:
     def testimonies(self) -> set[tuple[str, Testimony]]:
         return {each for known in self._heard.copy().values() for each in known.items()}
 
+    def concerns(self, seen: Testimony) -> bool:
+        """Tell whether a testimony counts. A node's folder may have served another cluster."""
+        return seen.is_about(self.cluster, self.generation)
+
     def objection(self, is_held: Callable[[Testimony], bool]) -> str:
         """Name those who have seen more than is held. Empty if nobody has."""
-        names = sorted({witness for witness, seen in self.testimonies() if not is_held(seen)})
+        heard = (each for each in self.testimonies() if self.concerns(each[1]))
+        names = sorted({witness for witness, seen in heard if not is_held(seen)})
         return ", ".join(names[:_MOST_NAMES]) + " and others" * (len(names) > _MOST_NAMES)
 
     def objection_to(self, folders: Iterable[Folder]) -> str:

@@ -14,6 +14,7 @@ from msgspec import Struct
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.member_status import MemberStatus, Proposal, Statuses, folders_of
 from qshard.cluster.etcd.sources import ledgers_in
+from qshard.cluster.etcd.witness import LEDGER_DIGITS
 
 
 class Quorum(Struct, frozen=True):
@@ -89,10 +90,12 @@ def new_proposal(statuses: Statuses, addresses: tuple[str, ...], token: str) -> 
     folders = folders_of(statuses)
     # A first generation may have served for a moment, before any member noted that.
     ledgers = ledgers_in(folders) or {folder.ledger for folder in folders if not folder.has_served}
+    ledger = min(ledgers, default=token)
+    digits = ledger[:LEDGER_DIGITS] if len(ledger) > LEDGER_DIGITS else ""
     generation = Generation(
         number=max((folder.number + 1 for folder in folders), default=0),
-        token=token,
-        ledger=min(ledgers, default=token),
+        token=digits + token[len(digits) :],
+        ledger=ledger,
         addresses=addresses,
     )
     return Proposal(generation, tuple(status.ticket for status in statuses.values()))

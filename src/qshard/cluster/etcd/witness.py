@@ -22,6 +22,9 @@ if TYPE_CHECKING:  # TLS takes long to import.
 HIGH_WATER_FILE = "ledger.position"
 """In each node's folder."""
 
+LEDGER_DIGITS = 8
+"""So many of a generation's first characters name its ledger."""
+
 _RECORD = struct.Struct("<QQ16sQ8s")
 """The high-water mark, the generation, the stamp and the cluster. A CRC-32 follows."""
 _FORMER_RECORD = struct.Struct("<QQ?16s")
@@ -46,6 +49,15 @@ class Testimony(Struct, frozen=True):
     """Derived from the secret, since a node's folder may have served another cluster before."""
     ledger: str | None = None
     """The ledger's identity, which 0.3.0 recorded in place of the last three."""
+
+    def is_about(self, cluster: str, generation: str) -> bool:
+        """Whether it concerns the cluster with this mark, or that generation's ledger.
+
+        The second outlasts a change of the secret, and the first the loss of the whole ledger.
+        """
+        ledger = (self.generation or "")[:LEDGER_DIGITS]
+        is_same_ledger = bool(ledger) and ledger == generation[:LEDGER_DIGITS]
+        return is_same_ledger or self.cluster in ("", cluster)
 
     def is_covered_by(self, record: "GenerationRecord", high_water: HighWaterMark) -> bool:
         """Whether the ledger with this record, at this high-water mark, holds all that was seen."""

@@ -8,7 +8,7 @@ import math
 import os
 import socket
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -26,9 +26,11 @@ from qshard.cluster.node.file_copier import FileCopier
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.heap import map_large_buffers
 from qshard.cluster.node.hearsay import Hearsay
+from qshard.cluster.node.leader_check import LeaderCheck
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.seats import OTHER_STORE, SeatFinder
 from qshard.faults import fault_point
 from qshard.storage.backends import require_shard_place, shards_in_bucket
 from qshard.storage.directory import RunFolder
@@ -57,6 +59,7 @@ _LONGEST_REDIAL_S = 0.5
 _LEAVING_POLL_S = 0.05
 _STAY_HEARTBEATS = 3
 _NOT_NAMED = "no coordinator names this one any more"
+_OWN = "the node's own coordinator"
 _CHECK = "the check of stored files"
 
 log = logging.getLogger(__name__)
@@ -75,6 +78,7 @@ class Agent:
         settings: NodeSettings,
         monitor: type[ForkServerMonitor] = ForkServerMonitor,
         copier: type[FileCopier] = FileCopier,
+        finder: SeatFinder | None = None,
     ) -> None:
         self._settings = settings
         self._timeouts = settings.cluster.timeouts
@@ -87,6 +91,9 @@ class Agent:
         self._is_cadence_halved = False
         self._leading: Coordinator | None = None
         self._hearsay = settings.seat and Hearsay(settings.seat, self._timeouts)
+        self._leader_check = LeaderCheck(settings.cluster, finder)
+        self._proofs: dict[Channel[orders.Order], str] = {}
+        """For each coordinator that is known to use this node's store, the lease's holder then."""
         self._leaders_machine = ""
         self._standby_silences: dict[str, float] = {}
         self._high_water_file = Path(settings.folder, witness.HIGH_WATER_FILE)
@@ -205,7 +212,9 @@ class Agent:
     async def _converse(self, channel: Channel[orders.Order], coordinator: Coordinator) -> int:
         """Returns the term of the coordinator if it led to the end, or else 0."""
         address = self._own_address(channel, coordinator)
-        channel.post(self._keep_alive_for_standbys())
+        if coordinator == self._settings.seat:
+            self._proofs[channel] = _OWN
+        self._tell_standbys([channel])
 
         def gives_up(silent_s: float) -> bool:
             is_leader = channel is self._leader
@@ -218,12 +227,14 @@ class Agent:
             while True:
                 order = await channel.receive_unless(gives_up, self._timeouts.silence_s)
                 has_answered = True
+                if channel is not self._leader and await self._is_strangers(channel, order):
+                    continue
                 if self._hearsay and isinstance(order, orders.KeepAlive) and not order.silences:
                     self._hearsay.hear(coordinator, order)
                 if isinstance(order, orders.Shutdown):
                     self._in_background(self._end_node(coordinator))
                 elif isinstance(order, orders.Welcome):
-                    if self._lists_same_members(order):
+                    if self._leader_check.has_same_file(order):
                         self._turn_to(channel, order.term, address)
                         self._leading, self._leaders_machine = coordinator, order.name
                 elif channel is self._leader:
@@ -256,6 +267,7 @@ class Agent:
             raise
         finally:
             self._channels.remove(channel)
+            self._proofs.pop(channel, None)
 
     def _gets_through(self, channel: Channel[orders.Order]) -> bool:
         """Tell whether a coordinator's machine receives this one's heartbeats.
@@ -265,19 +277,22 @@ class Agent:
         """
         return channel.has_acknowledged_within(self._timeouts.silence_s / 2)
 
-    def _lists_same_members(self, leader: orders.Welcome) -> bool:
-        """Whether to follow. A machine that returns with its old file may lead an old ledger."""
-        own = self._settings.cluster.etcd_members
-        if leader.etcd_members in ("", own):
-            return True
-        log.error(
-            "refuses the leader %s, whose cluster file has etcd's members at %s, and this node's "
-            "at %s. Give both the present file, and restart the one that had another",
-            leader.name,
-            leader.etcd_members,
-            own or "no address",
-        )
-        return False
+    async def _is_strangers(self, channel: Channel[orders.Order], order: orders.Order) -> bool:
+        """Tell whether a word may come from a copy of the store. Each leader needs a new proof."""
+        shown = order.lease if isinstance(order, orders.KeepAlive | orders.Welcome) else None
+        if not shown or shown.number < 0 or self._proofs.get(channel) in (_OWN, shown.holder):
+            return False
+        if await self._leader_check.shares_store(shown):
+            self._proofs[channel] = shown.holder
+            return False
+        self._proofs.pop(channel, None)
+        if isinstance(order, orders.Welcome):  # It comes once on a line, and a reading may fail.
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            raise ConnectionError(OTHER_STORE)
+        return True
+
+    def _is_trusted(self, channel: Channel[orders.Order]) -> bool:
+        return not self._hearsay or channel in self._proofs
 
     async def _end_node(self, told_by: Coordinator) -> None:
         """End the node, beginning with its own coordinator, which may alone hear some other.
@@ -517,10 +532,13 @@ class Agent:
                     channel.post(orders.StillAlive(self._settings.name))
                     channel.close()
 
-    def _tell_standbys(self) -> None:
+    def _tell_standbys(self, channels: Iterable[Channel[orders.Order]] = ()) -> None:
+        """Tell these, or else all. One that may use a copy of the store is shown no testimony."""
         keep_alive = self._keep_alive_for_standbys()
-        for channel in self._channels - {self._leader}:
-            channel.post(keep_alive)
+        for channel in channels or self._channels - {self._leader}:
+            channel.post(
+                keep_alive if self._is_trusted(channel) else replace(keep_alive, seen=None)
+            )
 
     def _keep_alive_for_standbys(self) -> orders.KeepAlive:
         work_s = self._fork_server.own_work_before(self._heard_leader_at)

@@ -53,7 +53,7 @@ def lock_folder(folder: Path, cluster: ClusterFile | None = None) -> IO[str]:
     if cluster:
         _drop_foreign_high_water(folder, cluster)
     lock.truncate(0)
-    lock.write(f"{_mark_of(psutil.Process())}\n{_fingerprint(cluster) if cluster else ''}")
+    lock.write(f"{_mark_of(psutil.Process())}\n{_fingerprints(cluster)[-1] if cluster else ''}")
     lock.flush()
     return lock
 
@@ -65,7 +65,7 @@ def _drop_foreign_high_water(folder: Path, cluster: ClusterFile) -> None:
     """
     with suppress(OSError):
         _, _, fingerprint = (folder / _LOCK_FILE).read_text(errors="replace").partition("\n")
-        is_foreign = fingerprint not in ("", _fingerprint(cluster))
+        is_foreign = fingerprint not in ("", *_fingerprints(cluster))
         if is_foreign and not recall(folder / HIGH_WATER_FILE).cluster:
             (folder / HIGH_WATER_FILE).unlink()
 
@@ -83,7 +83,7 @@ def living_nodes(
             mark, _, fingerprint = path.read_text().partition("\n")
             process = psutil.Process(int(mark.split()[0]))
             # Earlier releases wrote no fingerprint.
-            is_ours = not cluster or fingerprint in ("", _fingerprint(cluster))
+            is_ours = not cluster or fingerprint in ("", *_fingerprints(cluster))
             if is_ours and _mark_of(process) == mark and _has_open(process, path):
                 found[path.parent.name] = process
     return found
@@ -191,5 +191,7 @@ def _has_open(process: psutil.Process, path: Path) -> bool:
     return False
 
 
-def _fingerprint(cluster: ClusterFile) -> str:
-    return derive(cluster.key, "node lock").hex()
+def _fingerprints(cluster: ClusterFile) -> list[str]:
+    """List what a lock may say, the present form last. A store's copy has its original's secret."""
+    places = ["", *([f" {cluster.store.location!a}"] if cluster.store else [])]
+    return [derive(cluster.key, f"node lock{place}").hex() for place in places]

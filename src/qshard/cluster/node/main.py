@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.node.children import start_logging
 from qshard.cluster.node.identity import choose_coordinator, choose_seat, lock_folder
+from qshard.cluster.node.save_place import require_saves_in_use
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.supervisor import Supervisor
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
@@ -27,7 +28,7 @@ from qshard.rank.trace_folder import trace_folder
 from qshard.storage.ledger import UnavailableError, checked_name
 from qshard.storage.store.opening import open_store, require_store
 from qshard.wire.addresses import exchange_address
-from qshard.wire.cluster_file import Store, Timeouts, read_cluster_file
+from qshard.wire.cluster_file import ClusterFile, Store, read_cluster_file
 
 _STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 _SIGNAL_POLL_S = 0.05
@@ -105,7 +106,7 @@ def run_node(
                 signal.signal(number, _interrupt_once)
             if cluster.store:
                 settings = replace(
-                    settings, down_stamp=_await_store(cluster.store, cluster.timeouts)
+                    settings, down_stamp=_await_store(cluster, cluster.store, folder)
                 )
             if index is not None and cluster.members:
                 from qshard.cluster.etcd.former_folder import FormerFolder
@@ -136,20 +137,21 @@ def run_detached_node(
         sys.exit(str(error))
 
 
-def _await_store(store: Store, timeouts: Timeouts) -> int:
+def _await_store(cluster: ClusterFile, store: Store, folder: Path) -> int:
     """Refuse a store that is not the cluster's or not safe, and wait for one that is silent.
 
     Returns the stamp of its last `cluster down`.
     """
-    ledger, complaint = open_store(store, timeouts), ""
+    ledger, complaint = open_store(store, cluster.timeouts), ""
     while True:
         try:
             require_store(store, ledger, tests_writes=True)
+            require_saves_in_use(cluster, store, folder)
             return (down_orders(ledger).value or DownOrder()).stamp
         except UnavailableError as error:
             if not complaint:
                 log.warning("waits for the store: %s", complaint := str(error))
-        time.sleep(timeouts.heartbeat_s)
+        time.sleep(cluster.timeouts.heartbeat_s)
 
 
 def _give_notice(supervisor: Supervisor, *_: object) -> None:

@@ -47,6 +47,23 @@ FileTrouble: TypeAlias = Literal["", "full", "unsaved", "unreachable"]
 """What was wrong with the place of saved amplitudes: no room, or a write or a read has failed."""
 
 
+class LeaseMark(Struct, frozen=True):
+    """The newest entry of a store's lease that somebody has read or written.
+
+    It tells a store from its copies, which paths and labels cannot: a copy's lease stands still,
+    or has another holder.
+    """
+
+    holder: str = ""
+    number: int = -1
+
+    def bears_out(self, earlier: "LeaseMark") -> bool:
+        """Whether this reading is of the same store and holder as an earlier one."""
+        return earlier.number < 0 or (
+            self.holder == earlier.holder and self.number >= earlier.number
+        )
+
+
 class _NodeMessage(Struct, frozen=True, eq=False, tag=True):
     """A message between the processes of a cluster. Its class name is its tag on the wire."""
 
@@ -86,6 +103,8 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From an agent: the coordinator that its node runs."""
     has_waiting_job: bool = False
     """From the leader: a machine that is compiling should be ready as soon as it can."""
+    lease: LeaseMark | None = None
+    """From a coordinator of a store, or from a client right after its greeting."""
 
 
 class Cadence(_NodeMessage, frozen=True):
@@ -107,6 +126,9 @@ class Welcome(_NodeMessage, frozen=True):
     name: str = ""
     """The leader's machine."""
     etcd_members: str = ""
+    """By the leader's cluster file."""
+    lease: LeaseMark | None = None
+    shares_shards: bool | None = None
     """By the leader's cluster file."""
 
 
@@ -408,6 +430,8 @@ class Shutdown(_NodeMessage, frozen=True):
 
     is_under_way: bool = False
     """Another coordinator has begun to end the nodes, so there is no time for a roll call."""
+    lease: LeaseMark | None = None
+    """From a client of a store, as it was read once the connection stood."""
 
 
 class Stay(_NodeMessage, frozen=True):

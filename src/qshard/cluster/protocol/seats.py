@@ -5,12 +5,14 @@ from contextlib import suppress
 
 from msgspec import Struct, field
 
-from qshard.cluster.protocol.orders import Endpoint
+from qshard.cluster.protocol.orders import Endpoint, LeaseMark
 from qshard.storage.ledger import LEASE_LOG, DamagedError, FencedError, Ledger, StoreLedger
 from qshard.storage.register import Register
 from qshard.storage.store.opening import open_store, require_store
 from qshard.wire.cluster_file import ClusterFile, Coordinator
 from qshard.wire.keys import derive
+
+OTHER_STORE = "the coordinator there does not hold this store's lease, and may use a copy of it"
 
 
 class LeaseSeats(Struct, frozen=True, kw_only=True):
@@ -20,6 +22,8 @@ class LeaseSeats(Struct, frozen=True, kw_only=True):
     """The leader's address, and then those of the standbys that it has appointed."""
     secret_mark: str = field(name="secret_mark", default="")
     """Tells a caller with a wrong secret from one that has reached a stranger at an old address."""
+    holder: str = field(name="holder", default="")
+    """In a store, the instance of the leader's node."""
 
 
 class DownOrder(Struct, frozen=True):
@@ -49,7 +53,7 @@ class SeatFinder:
     def __init__(self, cluster: ClusterFile, ledger: StoreLedger | None = None) -> None:
         self.shares_secret = False
         """Whether those that were last found are known to have this file's secret."""
-        self.entry_number = -1
+        self.mark = LeaseMark()
         """Of the lease, when it was last read."""
         self._cluster, self._ledger = cluster, ledger
         self._is_checked = False
@@ -63,9 +67,15 @@ class SeatFinder:
             require_store(store, ledger)
             self._is_checked = True
         leases = Register(ledger.cluster_log(LEASE_LOG), LeaseSeats)
-        found, self.entry_number = leases.load() or LeaseSeats(), leases.number
+        found = leases.load() or LeaseSeats()
+        self.mark = LeaseMark(found.holder, leases.number)
         self.shares_secret = found.secret_mark == secret_mark(self._cluster)
         return tuple(Coordinator(*seat) for seat in found.seats)
+
+    def read_mark(self) -> LeaseMark:
+        """Read the lease afresh, to show or check that the other end of a line has this store."""
+        self.find()
+        return self.mark
 
     def leave_down_order(self) -> None:
         """Have the nodes end that read the lease as it was last found."""
@@ -75,4 +85,4 @@ class SeatFinder:
             (orders.value or DownOrder()).stamp + 1, time.time_ns()
         )  # Also after a restore.
         with suppress(FencedError):  # Another client has just left one.
-            orders.store(DownOrder(stamp, self.entry_number))
+            orders.store(DownOrder(stamp, self.mark.number))

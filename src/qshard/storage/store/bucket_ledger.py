@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from qshard.errors import QshardError
 from qshard.faults import Where, fault_point
 from qshard.storage.disk import disk_access, is_full_disk
 from qshard.storage.envelope import DAMAGED, is_intact
@@ -17,12 +18,14 @@ from qshard.storage.ledger import (
     NO_COPY,
     OTHER_IS_INTACT,
     STORE_LABEL,
+    FencedError,
     UnavailableError,
     UnreadableError,
     checked_name,
     is_name,
 )
 from qshard.storage.store.bucket import Bucket
+from qshard.storage.store.bucket_tallies import BucketTallies
 from qshard.storage.store.folder import RESERVE_BYTES, RESERVE_FILE
 from qshard.storage.store.head import CLOSED, COPY, HEAD, Head
 
@@ -36,15 +39,17 @@ _TRIES_OF_AN_OBJECT = 7
 class BucketLog:
     """A `Log` whose objects and nested logs are under `folder`, and its head under `heads`.
 
-    One that `is_polled` reads only its head, as long as that is intact.
+    A name's or a run's belongs to a `store`. Any other reads only its head, while that is intact.
     """
 
-    def __init__(self, bucket: Bucket, folder: str, heads: str, is_polled: bool = False) -> None:
+    def __init__(
+        self, bucket: Bucket, folder: str, heads: str, store: "BucketStore | None" = None
+    ) -> None:
         self.damaged_copies: dict[int, str] = {}
         self.inode: int | None = None
         self._bucket, self._folder, self._head = bucket, folder, Head(bucket, heads)
         self.reads_at_once = bucket.at_once
-        self._objects, self._is_polled = f"{folder}/objects", is_polled
+        self._objects, self._heads, self._store = f"{folder}/objects", heads, store
 
     def require_room(self) -> None:
         """Do nothing, since anyone can make room in a bucket."""
@@ -59,12 +64,24 @@ class BucketLog:
             fault_point("ledger.writing", **where)
             fault_point("ledger.placing", **where)
             if is_placed := self._with_reserve(partial(self._head.append, number, data)):
+                if self._store:
+                    self._store.tallies.note_written(self._heads, number)
                 fault_point("ledger.written", **where)
         return is_placed
 
     def entries(self) -> dict[int, bytes]:
-        entries, fault = (self._head.read(), None) if self._is_polled else self._head.read_both()
+        if not self._store:
+            return self._head.read()
+        reached = self._store.tallies.read(self._heads)
+        entries, fault = self._head.read_both(reached)
         self.damaged_copies = {max(entries): fault} if fault else {}
+        if not entries:
+            self._store.require_label()
+        is_name_log = self._heads != self._folder  # A run's log is emptied when it is deleted.
+        if (newest := max(entries, default=-1)) < reached and (entries or is_name_log):
+            raise self._store.tallies.refusal(self._heads, reached, newest)
+        if (intact := max(filter(entries.get, entries), default=-1)) > reached:
+            self._store.tallies.note_read(self._heads, intact)
         return entries
 
     def put(self, name: str, data: bytes, twice: bool = False) -> None:
@@ -115,7 +132,7 @@ class BucketLog:
 
     def nested(self, identity: str) -> "BucketLog":
         folder = f"{self._folder}/{checked_name(NESTED + identity)}"
-        return BucketLog(self._bucket, folder, folder)
+        return BucketLog(self._bucket, folder, folder, self._store)
 
     def nested_identities(self) -> list[str]:
         folders = {
@@ -129,6 +146,8 @@ class BucketLog:
         own = self.nested(identity)
         own._head.close()
         own.discard_objects()
+        if self._store:
+            self._store.tallies.remove(own._heads)
 
     def discard_shards(self, identities: tuple[str, ...]) -> None:
         """Do nothing, since only a folder can have any."""
@@ -165,15 +184,16 @@ class BucketStore:
 
     def __init__(self, bucket: Bucket, identity: str) -> None:
         self._bucket, self._identity, self._label = bucket, identity, f"{identity}\n".encode()
+        self.tallies = BucketTallies(bucket)
         self._newest: dict[str, tuple[list[str], int]] = {}
         """For each name, the ETags of its head and copy, and its newest entry's number then."""
 
     def run_log(self, name: str) -> BucketLog:
-        return BucketLog(self._bucket, f"runs/{checked_name(name)}", f"names/{name}")
+        return BucketLog(self._bucket, f"runs/{checked_name(name)}", f"names/{name}", self)
 
     def cluster_log(self, name: str) -> BucketLog:
         folder = f"cluster/{checked_name(name)}"
-        return BucketLog(self._bucket, folder, folder, is_polled=True)
+        return BucketLog(self._bucket, folder, folder)
 
     def run_logs(self) -> dict[str, int]:
         etags: defaultdict[str, list[str]] = defaultdict(list)
@@ -192,7 +212,33 @@ class BucketStore:
         return {name: self._newest[name][1] for name in etags}
 
     def forget_lost_names(self, names: Iterable[str]) -> None:
-        """Do nothing, since a store keeps no tallies."""
+        for name in names:
+            if not Head(self._bucket, heads := f"names/{name}").read():
+                self.tallies.remove(heads)
+
+    def raise_tallies(self) -> None:
+        """Do nothing, since a log's end is noted whenever it is read."""
+
+    def lower_tallies(self) -> None:
+        for heads in self.tallies.logs():
+            if self.tallies.read(heads) > max(Head(self._bucket, heads).read(), default=-1):
+                self.tallies.remove(heads)
+
+    def confirm_writes(self) -> None:
+        """Some servers take a conditional write to a key that is missing, as in an emptied bucket.
+
+        The leader must then end, or it would report those entries once the objects are back.
+        """
+        self.require_label(FencedError)
+        self.tallies.write()
+
+    def require_label(self, kind: type[QshardError] = UnavailableError) -> None:
+        if self.read_label() != self._identity:
+            raise kind(f"{self._bucket.url} is not the cluster's store. Has it lost its objects?")
+
+    def is_of_other_kind(self) -> bool:
+        keys = {f"log/{name}" for name in self._bucket.listing(f"cluster/{LEASE_LOG}/log")}
+        return bool(keys) and keys.isdisjoint((HEAD, COPY))
 
     def free_bytes(self) -> None:
         """Return nothing, since a bucket has no size."""

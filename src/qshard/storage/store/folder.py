@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from qshard.permissions import private_opener
-from qshard.storage.directory import HIGH_WATER_NOTE, DirectoryLog, newest_entries
+from qshard.storage.directory import HIGH_WATER_NOTE, DirectoryLedger, DirectoryLog, newest_entries
 from qshard.storage.disk import (
     disk_access,
     is_full_disk,
@@ -18,12 +18,15 @@ from qshard.storage.disk import (
     write_new_file,
 )
 from qshard.storage.ledger import (
+    LEASE_LOG,
     NESTED,
     STORE_LABEL,
     UnavailableError,
     UnreadableError,
     checked_name,
 )
+from qshard.storage.store.head import HEAD
+from qshard.storage.tally import LogTally
 
 T = TypeVar("T")
 
@@ -34,8 +37,8 @@ RESERVE_FILE, RESERVE_BYTES = "reserve", 16 << 20
 class _MountedLog(DirectoryLog):
     """A log that takes nothing for absent, and makes no folder, while its store is not there."""
 
-    def __init__(self, folder: Path, store: "FolderStore") -> None:
-        super().__init__(folder)
+    def __init__(self, folder: Path, store: "FolderStore", tally: LogTally | None = None) -> None:
+        super().__init__(folder, tally)
         self._store, self._require_store = store, store.require_label
 
     def append(self, number: int, data: bytes) -> bool:
@@ -65,7 +68,10 @@ class _MountedLog(DirectoryLog):
             raise
 
     def nested(self, identity: str) -> "_MountedLog":
-        return _MountedLog(self._folder / checked_name(NESTED + identity), self._store)
+        name = checked_name(NESTED + identity)
+        return _MountedLog(
+            self._folder / name, self._store, self._tally and self._tally.nested(name)
+        )
 
 
 class FolderStore:
@@ -76,7 +82,8 @@ class FolderStore:
         self.high_water_file: Path | None = folder / HIGH_WATER_NOTE
 
     def run_log(self, name: str) -> DirectoryLog:
-        return _MountedLog(self._folder / "runs" / checked_name(name), self)
+        folder = self._folder / "runs" / checked_name(name)
+        return _MountedLog(folder, self, LogTally.of_name(folder))
 
     def cluster_log(self, name: str) -> DirectoryLog:
         return _MountedLog(self._folder / "cluster" / checked_name(name), self)
@@ -87,7 +94,21 @@ class FolderStore:
         return found
 
     def forget_lost_names(self, names: Iterable[str]) -> None:
-        """Do nothing, since a store keeps no tallies."""
+        self._as_ledger().forget_lost_names(names)
+
+    def raise_tallies(self) -> None:
+        self._as_ledger().raise_tallies()
+
+    def lower_tallies(self) -> None:
+        self._as_ledger().lower_tallies()
+
+    def confirm_writes(self) -> None:
+        """Do nothing, since no log in an empty mount point takes an entry."""
+
+    def is_of_other_kind(self) -> bool:
+        lease = self._folder / "cluster" / LEASE_LOG
+        with disk_access("read", lease):
+            return (lease / HEAD).exists() and not DirectoryLog(lease).entries()
 
     def free_bytes(self) -> int:
         with disk_access("measure", self._folder):
@@ -148,3 +169,7 @@ class FolderStore:
         """Raise `UnavailableError` unless this machine finds the store at its path."""
         if self.read_label() != self._identity:
             raise UnavailableError(f"{self._folder} is not the cluster's store. Is it mounted?")
+
+    def _as_ledger(self) -> DirectoryLedger:
+        self.require_label()
+        return DirectoryLedger(self._folder)

@@ -60,10 +60,19 @@ class Head:
         """Read the entries in one request, unless something is wrong with the head."""
         return self._read_head().entries
 
-    def read_both(self) -> tuple[dict[int, bytes], str | None]:
-        """Read the entries, and say what is wrong with the copy of an intact head."""
+    def read_both(self, reported: int = -1) -> tuple[dict[int, bytes], str | None]:
+        """Read the entries, and say what is wrong with the copy of an intact head.
+
+        An entry after `reported` that the copy has yet to get is left out, as a write that may
+        still land. The next writer copies it, and is fenced by it.
+        """
         head = self._read_after_copy()
         copy = self._copy
+        if copy and copy.entries and head.entries.get(head.newest) and head.newest > reported:
+            if copy.newest < head.newest - 1:  # The writer may have gone on in between.
+                copy = self._copy = self._fetch(self._copy_key)
+            if copy.entries and copy.newest == head.newest - 1:
+                return copy.entries, None
         if head.newest > 0 and copy and not copy.entries and head.entries[head.newest] != _LOST:
             copy = self._copy = self._fetch(self._copy_key)  # The log may have begun in between.
             if not (copy.entries or copy.is_closed):
@@ -87,7 +96,10 @@ class Head:
                     written, failure = None, error
                 head = self._head = written or self._read_head()
             if not head.precedes(number):
-                return head.entries.get(number) == data and self._is_copied(head, number)
+                is_ours = head.entries.get(number) == data
+                if not is_ours and head.newest == number and head.entries[number] != _LOST:
+                    self._is_copied(head)  # Or this writer would not be shown what has fenced it.
+                return is_ours and self._is_copied(head, number)
             self._bucket.pause(attempt)
         raise failure or self._contended(self._key)
 

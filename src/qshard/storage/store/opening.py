@@ -59,7 +59,14 @@ def require_store(store: Store, ledger: StoreLedger, tests_writes: bool = False)
     Raises `UnavailableError` if it may yet answer.
     """
     try:
-        if (label := ledger.read_label()) == store.identity and tests_writes:
+        if (label := ledger.read_label()) == store.identity and ledger.is_of_other_kind():
+            here, there = ("bucket", "folder") if store.is_bucket else ("folder", "bucket")
+            raise InputError(
+                f"{store.location} is a copy of a store in a {there}, which a {here} cannot serve. "
+                f"Copy it to a {there}, and name that as `location`. To bring its runs into a "
+                f"{here}, make a new store there, and give: qshard cluster import THIS_FILE"
+            )
+        if label == store.identity and tests_writes:
             ledger.require_atomic_writes()
     except UnavailableError as error:
         if sort_failure(error) == "refused":
