@@ -25,6 +25,8 @@ Gates suit any orbitals. So a circuit that was exported from a restricted run, a
 Telling a molecule's terms from a spin model's by their commutator with the number of electrons took 160 ms for 190,000 terms, where release 0.5.0's test of parities took 2 ms. Since a loop of `evaluate` may pay that
 at each call, only the flips of the 32 largest terms are judged, in 7 ms.
 
+The table of storages then showed a wrong guess: a chain of H4 in blocked order, with a field that flips spins, was refused as interleaved, since its even qubits are the orbitals of one parity. So the repulsion's terms are asked first.
+
 ## What it changes for users
 
 - A circuit that carries a spin order counts as electrons in `analyze`, as it did in `structure_factor` and after `train`.

@@ -55,10 +55,10 @@ def perturbation(name, order):
     }[name]
 
 
-def check_readers(run, psi, operator, order, cluster):
+def check_readers(run, psi, operator, order, cluster, ranks=1):
     image = dense_matrix(operator, STATES) @ psi
     energy, (one, two) = np.vdot(psi, image).real, densities(psi, psi, order)
-    asked = {"variance": True, "density_matrices": True, "correlations": True}
+    asked = {"variance": True, "density_matrices": True, "correlations": True, "ranks": ranks}
     found = qshard.analyze(run=run, spin_order=order, cluster=cluster, **asked)
     close([found.energy, found.variance], [energy, np.linalg.norm(image - energy * psi) ** 2])
     close(found.one_rdm, one)
@@ -105,6 +105,18 @@ def test_a_state_that_keeps_more_than_its_hamiltonian(name, is_trained, ground, 
     else:
         qshard.evolve(start, operator, [2], step=(circuit, [0.3]), run=tmp_path, cluster=cluster)
     check_readers(tmp_path, vector_of(tmp_path, cluster), operator, order, cluster)
+
+
+@pytest.mark.parametrize("order", ["interleaved", "blocked"])
+@pytest.mark.parametrize("is_step", [False, True])
+def test_a_state_of_one_irrep_on_several_ranks(is_step, order, cluster, tmp_path):
+    molecule = qshard.load_molecule("H 0 0 0; H 0 0 1; H 0 0 2; H 0 0 3")
+    own = {"storage": "irrep", "ranks": 2, "cluster": cluster}
+    start = qshard.exact(molecule, spin_order=order, run=tmp_path / "start", **own)[0]
+    operator = jordan_wigner(molecule, order) + perturbation("spin flips", order)
+    step = qshard.CircuitBuilder(QUBITS).rzz(0.4, 1, 6).build() if is_step else None
+    qshard.evolve(start, operator, [1], step=step, run=(run := tmp_path / "r"), **own)
+    check_readers(run, vector_of(run, cluster), operator, order, cluster, ranks=3)
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -1,6 +1,6 @@
 """No result comes from unfinished work, and a partial one has bounds that cover what is missing."""
 
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 
 import numpy as np
@@ -23,13 +23,14 @@ def stopping(tmp_path, monkeypatch):
     monkeypatch.setenv(faults.FOLDER_VARIABLE, str(tmp_path / "faults"))
 
     @contextmanager
-    def after(step, name):
+    def after(step, name, raises=True):
         def on_step(committed):
             if committed.step == step:
                 qshard.stop(name(), cluster=connection)
 
         held = faults.arm(tmp_path / "faults", "rank.request", "hang", step=step + 1)
-        with pytest.raises(QshardError, match=f"is stopped after {step} step"):
+        failing = pytest.raises(QshardError, match=f"is stopped after {step} step")
+        with failing if raises else nullcontext():
             yield on_step
         held.disarm()
 
@@ -75,6 +76,41 @@ def test_an_evolution_that_is_stopped_at_any_time_gives_only_its_rows(stopping, 
         assert np.array_equal(part.overlaps, whole.overlaps[:step])
         with pytest.raises(InputError, match="has not saved its last state"):
             qshard.analyze(run=run, cluster=cluster)
+
+
+def test_a_search_that_is_stopped_has_no_state_to_give(stopping, tmp_path):
+    cluster, after = stopping
+    chain, own = qshard.heisenberg(8), {"cluster": cluster}
+    lowest, run = qshard.exact(chain, run=tmp_path / "whole", **own).energies[0], tmp_path / "r"
+    readers = [
+        partial(qshard.analyze, run=run),
+        partial(qshard.evolve, run, None, [0.1]),
+        partial(qshard.structure_factor, run, [1.0]),
+        partial(qshard.evaluate, qshard.Circuit(8), chain, start=run),
+    ]
+    for step in 1, 2, 3:
+        with after(step, lambda: run, raises=False) as on_step:
+            found = qshard.exact(chain, run=run, on_step=on_step, save_state=1, **own)
+        assert not found.converged and all(energy > lowest for energy in found.energies)
+        for read in readers:
+            with pytest.raises(InputError, match="has not found its states"):
+                read(**own)
+
+
+def test_a_stopped_training_gives_the_state_of_its_energy_or_none(stopping, tmp_path):
+    cluster, after = stopping
+    given, gates = {"run": (run := tmp_path / "r"), "cluster": cluster}, qshard.CircuitBuilder(6)
+    start = qshard.exact(CHAIN, run=tmp_path / "start", cluster=cluster)[0]
+    train = partial(qshard.train, gates.ry(gates.parameter(), 0).build(), CHAIN, [0.5], start=start)
+    for step, save_state in (1, 1), (2, "never"):
+        with after(step, lambda: run, raises=False) as on_step:
+            status = train(steps=4, save_state=save_state, on_step=on_step, **given)
+        assert (status.state, status.step) == ("stopped", step)
+        if save_state == "never":
+            with pytest.raises(InputError, match="has not saved its last state"):
+                qshard.analyze(**given)
+        else:
+            assert_allclose(qshard.analyze(**given).energy, status.energy, rtol=0, atol=1e-10)
 
 
 def test_nevpt2_fails_if_its_own_run_is_stopped(stopping, tmp_path, monkeypatch):

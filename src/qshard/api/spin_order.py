@@ -95,7 +95,7 @@ def molecular_terms(
 ) -> dict[SpinOrder, PauliSum]:
     """Find for each order an operator that is a molecule's terms on the problem's qubits."""
     return {
-        order: operator
+        order_of_molecular_terms(operator, problem.circuit.qubits) or order: operator
         for operator in operators
         if isinstance(operator, PauliSum)
         and (order := order_of_parities(operator, problem.circuit.qubits))

@@ -1,6 +1,7 @@
 """What an operator's Pauli terms show of the order of its spins."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import qubit_map
@@ -42,10 +43,12 @@ def order_of_interaction(
 def order_of_molecular_terms(operator: PauliSum, qubits: int) -> SpinOrder | None:
     """Find the order of terms that move two electrons, as a molecule's do and no spin model's.
 
-    Further `qubits` than those of the terms may be ancillas.
+    Further `qubits` than those of the terms may be ancillas. The repulsion is asked first, since a
+    field may flip spins while a point group's parity passes for those of the other order.
     """
+    repulsion = _chosen(operator, np.bitwise_count(operator.x) != 2)
     for width in dict.fromkeys((min(qubits, operator.qubits + operator.qubits % 2), qubits)):
-        if order := order_of_parities(operator, width):
+        if order := order_of_parities(repulsion, width) or order_of_parities(operator, width):
             return order if _moves_electrons(operator) else None
     return None
 
@@ -73,9 +76,12 @@ def _moves_electrons(operator: PauliSum) -> bool:
     ):
         return False
     judged = np.argpartition(-sizes, min(_JUDGED_TERMS, len(sizes) - 1))[:_JUDGED_TERMS]
-    own = np.isin(operator.x, operator.x[judged], kind="sort")
-    part = PauliSum(0.0, operator.x[own], operator.z[own], operator.coefficients[own])
+    part = _chosen(operator, np.isin(operator.x, operator.x[judged], kind="sort"))
     return bool(_largest_commutator(part, np.arange(operator.qubits)) < sizes.max())
+
+
+def _chosen(operator: PauliSum, is_kept: NDArray[np.bool_]) -> PauliSum:
+    return PauliSum(0.0, operator.x[is_kept], operator.z[is_kept], operator.coefficients[is_kept])
 
 
 def _strings(operator: PauliSum) -> Ints:
