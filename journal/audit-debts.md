@@ -33,6 +33,9 @@ A lone machine and one other that contradicts it are a tie. Going on with a noti
 
 If a lone success counted for nothing, the search for a faulty machine would never try the second of two. So it still moves the search on, and only makes no witness.
 
+Attempts that contradict a commit waited ever longer, so a verdict among three machines took a minute. Dropping that pause during a search was wrong: the trial `exact/wrong-arithmetic` used up all 21 attempts
+before its sound machine was back. Now only a group that fails for the first time is followed at once.
+
 ## Rehearsals that cannot be compared
 
 Unequal shares change with the seats. The audit of a simulation then starts its ranks twice more, with equal shares and no spare memory. A state that fits only in unequal shares has no two alike seatings, and gets the notice.

@@ -93,6 +93,8 @@ class JobRunner:
         """Whether the group is to be replaced before its next request."""
         self._changing_seats: Seats = {}
         """Those of ranks that were ended only for an audit. Their next start is no news."""
+        self._failed_groups: list[set[str]] = []
+        """The machines of each attempt that has failed since the last progress."""
         self._room_at_launch: tuple[int, int] | None = None
         """`_free_room` as the sizing saw it. None unless more room would give more ranks."""
         self._quarantined_at_launch: set[str] = set()
@@ -565,10 +567,9 @@ class JobRunner:
             for message in self._health.failed(error, names, clock.now(), job.key, worked_at):
                 job.announce("set_aside", message)
         fault_point("recovery", run=job.run, retries=retries)
-        if isinstance(error, DigestMismatchError) and self._health.is_searching(
-            clock.now(), job.key
-        ):
-            return 0.0  # The next attempt has other machines.
+        self._failed_groups = [*self._failed_groups, names] if retries > 1 else [names]
+        if isinstance(error, DigestMismatchError) and self._failed_groups.count(names) == 1:
+            return 0.0  # There may be yet other machines to ask.
         # A full disk or a cut needs time to be mended. A dead process does not.
         slow = min(retries - job.causes.count("crash"), MAX_RETRIES)
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)
