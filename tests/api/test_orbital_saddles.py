@@ -94,6 +94,16 @@ def test_a_run_sets_out_from_the_natural_orbitals_that_reach_the_gain(
         qshard.solve(qshard.load_molecule(source, orbitals=[4, 6, 7, 8, 9, 10], **own), **where)
 
 
+@pytest.mark.parametrize("length", [4.5, 6.5])
+def test_nearly_empty_active_orbitals_settle(length, cluster, tmp_path):
+    atoms = f"H 0 0 0; H 0 0 {length}"
+    molecule = qshard.load_molecule(atoms, basis="cc-pvdz", active_space=(2, 4))
+    found = qshard.exact(molecule, optimize_orbitals=True, steps=300, run=tmp_path, cluster=cluster)
+    cas = mcscf.CASSCF(gto.M(atom=atoms, basis="cc-pvdz", verbose=0).RHF().run(), 4, 2)
+    assert found.converged and found.energies[0] < cas.fix_spin_(ss=0).kernel()[0] + 1e-5
+    assert qshard.to_casscf(tmp_path, cluster=cluster).converged
+
+
 def test_a_weakly_correlated_orbital_is_tried_too(monkeypatch):
     """Ethylene's best exchange has under a quarter of its rival's correlation."""
     molecule = qshard.load_molecule(ETHYLENE, basis="6-31g", active_space=(4, 4))

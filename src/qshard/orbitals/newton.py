@@ -90,14 +90,19 @@ def relaxed(
 
 
 def newton_move(
-    rotations: OrbitalRotations, gradient: Floats, hessian: Hessian, radius: float
+    rotations: OrbitalRotations,
+    gradient: Floats,
+    hessian: Hessian,
+    radius: float,
+    shift: float = 0.0,
 ) -> NewtonMove:
-    """Minimise the quadratic with this gradient and Hessian, within the `radius`."""
+    """Minimise the quadratic with this gradient and Hessian plus a `shift`, within the `radius`."""
 
     def times(angles: Floats) -> Floats:
-        return np.asarray(hessian.times(rotations.generator(angles))[rotations.entries])
+        image = np.asarray(hessian.times(rotations.generator(angles))[rotations.entries])
+        return image + shift * angles if shift else image
 
-    curvatures = np.maximum(abs(hessian.diagonal[rotations.entries]), _LEAST_CURVATURE)
+    curvatures = np.maximum(abs(hessian.diagonal[rotations.entries]), _LEAST_CURVATURE) + shift
     angles, is_cut_short = _truncated_conjugate_gradients(gradient, curvatures, times, radius)
     return NewtonMove(angles, -dot(angles, gradient + times(angles) / 2), is_cut_short)
 

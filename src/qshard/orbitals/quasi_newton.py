@@ -21,6 +21,8 @@ _REMEMBERED = 10
 _RADIUS = 0.3
 _FAR_GAIN = 1e-3
 """In hartree. Where a Newton move promises more, it is made as it is, within a trust region."""
+_STIFFENING = 1e-3
+"""Added to every curvature, so that nearly empty orbitals do not take up a whole move."""
 
 
 class Slope(NamedTuple):
@@ -44,14 +46,26 @@ def slope_at(source: Transformation, at: Transformed, densities: Densities) -> S
 
 
 def moved(
-    source: Transformation, at: Transformed, densities: Densities, slope: Slope, past: PastMoves
+    source: Transformation,
+    at: Transformed,
+    densities: Densities,
+    slope: Slope,
+    past: PastMoves,
+    must_move: bool,
 ) -> tuple[Transformed, PastMoves]:
-    """Return the next orbitals, and what their move will need to know of this one."""
+    """Return the next orbitals, and what their move will need to know of this one.
+
+    Orbitals that `must_move` do so even if that gains less than the energy can show.
+    """
     rotations = OrbitalRotations(source.space)
     gradient, hessian = slope.slopes.gradient[rotations.entries], Hessian(source, at, slope.slopes)
     newton = _newton(rotations, gradient, hessian)
     if newton.is_cut_short or newton.gain > _FAR_GAIN:
-        return relaxed(source, at, densities, 0.0, moves_once=True).at, PastMoves()
+        tried = relaxed(source, at, densities, 0.0, moves_once=True)
+        if tried.gain or not must_move:
+            return tried.at, PastMoves()
+        step = _newton(rotations, gradient, hessian, _STIFFENING).angles
+        return source.at(rotated(source.team, at.rotation, rotations.generator(step))), PastMoves()
     pairs = [*zip(past.angles, past.changes, strict=False)]
     if past.gradient is not None:
         change = gradient - past.gradient
@@ -69,8 +83,12 @@ def moved(
     return source.at(rotation), PastMoves([*earlier, step], changes, np.array(gradient))
 
 
-def _newton(rotations: OrbitalRotations, gradient: Floats, hessian: Hessian) -> NewtonMove:
+def _newton(
+    rotations: OrbitalRotations, gradient: Floats, hessian: Hessian, shift: float = 0.0
+) -> NewtonMove:
     """Solve for a gradient of length 1, since conjugate gradients take a tiny one for zero."""
     length = math.sqrt(dot(gradient, gradient)) or 1.0
-    angles, gain, is_cut = newton_move(rotations, gradient / length, hessian, _RADIUS / length)
+    angles, gain, is_cut = newton_move(
+        rotations, gradient / length, hessian, _RADIUS / length, shift
+    )
     return NewtonMove(length * angles, length * length * gain, is_cut)

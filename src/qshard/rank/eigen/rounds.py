@@ -105,8 +105,10 @@ def _choose(
             chosen = replace(chosen, number=last.number)
         elif slope.norm >= settled or (last.residual > settled and slope.norm):
             has_risen = slope.energy > last.energy + last.residual + search.resolution
-            at, past = moved(source, at, densities, slope, PastMoves() if has_risen else last.past)
             residual = min(rough, _RESIDUAL_BY_GRADIENT * max(slope.norm, settled))
+            would_repeat = last.residual < 2 * residual  # Better states would not change the slope.
+            known = PastMoves() if has_risen else last.past
+            at, past = moved(source, at, densities, slope, known, would_repeat)
             orbitals, checksums = (
                 kept_orbitals(space, at, slope.whole_norm, 0.0),
                 [*checksums, *at.checksums],
