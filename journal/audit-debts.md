@@ -13,6 +13,9 @@ Now a debt ends only by a repetition, by `--from-audit`, or by a stored `unaudit
 
 Steps that are deferred meanwhile would refill the list. So eight is the limit between two audits, and not the list's length. The ninth gets a notice.
 
+The slow case of `tests/simulation/test_audits.py` has two ranks, steps of 6 s on the virtual clock, and a loss without notice every 18 s. In 907 losses it passed audits at steps 664, 1,388 and 2,096, with every energy right.
+Audits took 2.02% of its time, by the leader's own count. Each has nine repetitions, which is why they lie so far apart. Before the fix it stood still at step 100. The share was not measured on real machines.
+
 ## A replaced plan
 
 | Option | Why it was or was not taken |
