@@ -318,6 +318,15 @@ def test_a_deletion_that_leaves_amplitudes_says_so_and_can_be_repeated(cluster, 
     assert not attempts_in(cluster)
 
 
+def test_a_run_in_a_folder_keeps_its_vectors_through_repeated_read_errors(arm, run):
+    with qshard.Connection() as private:
+        where = {"run": run, "tolerance": 1e-12, "ranks": 1, "threads": 1, "cluster": private}
+        qshard.exact(LATTICE, steps=3, **where)
+        errors = arm("shard.reading", "io_error", times=3, request="operate")
+        qshard.exact(LATTICE, steps=4, **where)
+        assert len(errors.firings) == 3 and not said(private.client.history(run), "damaged")
+
+
 def test_an_unmounted_shard_folder_takes_no_amplitudes(standing, tmp_path):
     shards, timeouts = tmp_path / "shards", replace(PATIENT, settle_s=0.02)
     cluster = standing(timeouts=timeouts, shard_folder=str(shards))

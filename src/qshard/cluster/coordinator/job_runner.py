@@ -540,6 +540,8 @@ class JobRunner:
             if self._store_waits.holds_others_up(job, error):
                 self.reservation.defer()
             return pause_s
+        if self._private and isinstance(error, Failure) and cause == "stored" and error.files:
+            job.doubt_files(error)  # Its retries count, since nobody else could end a wait.
         job.failed(cause, str(error))
         if isinstance(error, Failure) and error.files == "full":
             job.lacks_room(error)

@@ -72,6 +72,7 @@ class StoreWaits:
         """Have the job go on without saves, or wait. Only the first wait in a row is announced."""
         failure, now = error if isinstance(error, Failure) else None, clock.now()
         settle_s, files = self._timeouts.settle_s, failure.files if failure else ""
+        said = str(error) + "." * (not str(error).endswith("?"))
         if not job.waits:
             self._first_at, self._unread_since = now, {}
         has_lasted = now - self._first_at >= self._lasting_s or job.waits >= _MOST_WAITS_FOR_A_SAVE
@@ -79,11 +80,11 @@ class StoreWaits:
         if files == "full" or (files == "unsaved" and self._has_lacked_files):
             until = "there is room" if files == "full" else "they can be saved"
             if job.go_without_saves(max(now - worked_at, settle_s / 2)):
-                job.failed("resource", f"{error}. {_WITHOUT_SAVES.format(until)}")
+                job.failed("resource", f"{said} {_WITHOUT_SAVES.format(until)}")
                 job.waits = 0  # If the ledger has no room either, that is news.
                 return 0.0
         place = "store" if self._cluster.store else "shard folder" if failure else "ledger"
-        job.waits, job.waits_for = job.waits + 1, f"{error}. The job waits for the {place}"
+        job.waits, job.waits_for = job.waits + 1, f"{said} The job waits for the {place}"
         if job.waits == 1:
             job.announce("failed", job.waits_for)
         if failure and failure.culprits and files != "full" and self._cluster.shares_shards:
