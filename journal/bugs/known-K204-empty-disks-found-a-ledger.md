@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** `needs_permit` and `mount` were off unless the file had them.
 
-**Fix.** `needs_permit` is on unless the file turns it off. A ledger folder is begun only if the file names a `mount` above it, which `cluster init` now always writes. A cluster that has its ledger needs no change. An older or hand-written file needs `cluster found`, or a `mount` line, to begin a new one, and the waiting node says so.
+**Fix.** `needs_permit` is on unless the file turns it off. A ledger folder is begun only if the file names a `mount` above it, which `cluster init` now always writes, or with a permit. The first fix had no permit for folders. It stopped the manual's way of removing the line before the first start. A cluster that has its ledger needs no change. An older or hand-written file needs `cluster found` to begin a new one, and the waiting node says so.
 
 **Test.** `test_a_file_of_an_earlier_release_asks_for_a_permit` and `test_a_file_that_names_no_mount_of_its_ledger_begins_none` in `tests/cluster/test_shared_ledger.py`

@@ -10,14 +10,16 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+import qshard
 from qshard.cluster.admin.standing import init_cluster
 from qshard.cluster.coordinator.sharing import SharingProof
 from qshard.cluster.coordinator.witnesses import mark_of
 from qshard.cluster.etcd import witness
+from qshard.cluster.etcd.permit import Permit
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.wire.cluster_file import OwnEtcd, SharedDirectory, read_cluster_file, write_cluster_file
-from tests.support.clusters import QUICK, assert_matches_reference_run, steps_in, train
+from tests.support.clusters import QUICK, assert_matches_reference_run, logged, steps_in, train
 from tests.support.etcd import eventually
 
 IMPATIENT = replace(QUICK, ledger_s=4)
@@ -83,6 +85,20 @@ def test_a_file_that_names_no_mount_of_its_ledger_begins_none(tmp_path, mount):
         proof.require()
     ledger.cluster_log("leader").append(0, b"")
     proof.require()
+
+
+@pytest.mark.parametrize("has_permit", [False, True])
+def test_a_permit_begins_one_ledger_in_a_folder_without_a_mount(standing, has_permit):
+    cluster = standing()
+    cluster.path.write_text(cluster.path.read_text().replace('mount = "/"\n', ""))
+    if has_permit:
+        Permit.beside(cluster.path).give()
+    cluster.start(0, slots=0)
+    if not has_permit:
+        eventually(lambda: logged("give: qshard cluster found"))
+        qshard.cluster_found(cluster.path)
+    eventually(lambda: logged("leads in term 1"))
+    eventually(lambda: not any(cluster.folder.glob("**/*permit")))
 
 
 def test_a_file_of_an_earlier_release_asks_for_a_permit(tmp_path):

@@ -50,7 +50,7 @@ class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
     medium: ClassVar[Medium] = "directory"
     path: str
     mount: str | None = None
-    """The mount point above `path`, or "/". No ledger is begun unless it is named and mounted."""
+    """The mount point above `path`, or "/". Without it, a ledger is begun only with a permit."""
 
     def __post_init__(self) -> None:
         self._expand_paths("path")

@@ -114,7 +114,7 @@ def init_cluster(
     write_cluster_file(path, cluster)
     if cluster.shard_folder:
         _label(Path(cluster.shard_folder))
-    if ledger == "etcd":
+    if ledger == "etcd" or ledger_folder:
         Permit.beside(path).give()
     with disk_access("sync", path):
         sync_ancestors(path)
@@ -196,7 +196,7 @@ def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
 
 
 def cluster_found(path: Path) -> ClusterStatus:
-    """Let the running members begin a ledger if all are empty, and wait for a leader."""
+    """Let the running coordinators begin a ledger if they find none, and wait for a leader."""
     with closing(Leader(read_cluster_file(path))) as leader:
         leader.permit = SpokenPermit.beside(path)
         return leader.ask(calls.Survey(), ClusterStatus)

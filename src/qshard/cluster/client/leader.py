@@ -206,8 +206,8 @@ class Leader:
                 channel.preface = [calls.Greeting(__version__)]
                 if shown := self._mark_to_show():
                     channel.preface.append(orders.KeepAlive(lease=shown))
-                if (members := self._cluster.etcd_members) or self._seen.generation:
-                    may_found = not self._was_answered and self.permit.is_given()
+                may_found = not self._was_answered and self.permit.is_given()
+                if (members := self._cluster.etcd_members) or self._seen.generation or may_found:
                     report = calls.PositionReport(
                         **asdict(self._seen), etcd_members=members, may_found=may_found
                     )

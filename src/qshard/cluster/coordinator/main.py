@@ -35,7 +35,6 @@ from qshard.cluster.coordinator.sharing import Challenge, SharingProof
 from qshard.cluster.coordinator.store_election import StoreElection
 from qshard.cluster.coordinator.supervisor_links import SupervisorLinks
 from qshard.cluster.coordinator.witnesses import Witnesses
-from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.etcd.witness import HIGH_WATER_FILE, Testimony, recall
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.heap import map_large_buffers
@@ -417,7 +416,7 @@ class CoordinatorProcess:
         self._witnesses.hear("a client", client)
         if client.may_found and not self._leading:
             with suppress(UnavailableError):
-                await asyncio.to_thread(Permit.of_member(self._settings.etcd_folder).give)
+                await asyncio.to_thread(self._settings.permit.give)
         if not (self._leading and await self._admits("a client", client)):
             return calls.Standby(trouble=self._trouble)
         members = self._settings.cluster.etcd_members

@@ -8,7 +8,7 @@ while a shared one can later be led by any coordinator alone.
 That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
 leaves a mark in the ledger and keeps its name, and leads nothing that lacks it, even at a new path.
 Nor does it help another to. A coordinator that has no mark yet heeds that objection, and also that
-of one which still finds its mark, in another ledger. It also requires a mount that its file names.
+of one which still finds its mark, in another ledger. It also needs its file's mount, or a permit.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ from msgspec import Struct, field
 from qshard import codec
 from qshard.cluster.coordinator.witnesses import mark_of
 from qshard.cluster.etcd.labels import read_label, write_label
+from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
@@ -110,7 +111,7 @@ class SharingProof:
         self._is_misled = False
         """That is another etcd than this node knew. The client stays with it until it ends."""
         self._mark_file, self._is_marked = folder / _MARK_FILE, False
-        self._high_water_file = folder / HIGH_WATER_FILE
+        self._high_water_file, self._permit = folder / HIGH_WATER_FILE, Permit.of_member(folder)
         if mark := self._mark():
             ledger.prefer(mark.etcd)
 
@@ -177,23 +178,25 @@ class SharingProof:
     def _require_mount(self) -> None:
         """Refuse a ledger folder whose disk is not mounted.
 
-        If all coordinators are new, only the file tells a missing disk from a first start.
+        If all coordinators are new, only that or a permit tells a missing disk from a first start.
         """
         if not (choice := self._cluster.shared_directory):
             return
         folder, mount = Path(choice.path).resolve(), Path(choice.mount or "/").resolve()
         if not (choice.mount and folder.is_relative_to(mount)):
+            if self._permit.is_given():
+                return
             doubt = "has a cluster file that names no `mount` above its ledger folder"
+            remedy = "give: qshard cluster found CLUSTER_FILE"
         elif mount_of(folder) in mount.parents:
             doubt = f"has nothing mounted at {choice.mount}"
+            remedy = 'put mount = "/" in the cluster file, and restart the node'
         else:
             return
         if not self._ledger.cluster_log(LEASE_LOG).entries():
             raise UnsharedLedgerError(
                 f"{self._describe([self._index])} {doubt}, and finds no ledger in {choice.path}. "
-                "If its disk is missing, mount it. To begin an empty ledger there, put "
-                f'mount = "{mount_of(folder)}" under [ledger] in the cluster file, and restart '
-                "the node"
+                "If its disk is missing, mount it. To begin an empty ledger there, " + remedy
             )
 
     def _claim(self, newcomer: int) -> str:
@@ -217,6 +220,7 @@ class SharingProof:
                 del self._answers[other]
         if not self._is_marked:
             self.require()
+        self._permit.use_up()  # A client may pass it on again, until a leader has answered.
 
     def _mark(self) -> _Mark | None:
         mark = read_label(self._mark_file, _Mark)

@@ -1,8 +1,9 @@
-"""The permission to begin an empty ledger in the cluster's own etcd.
+"""The permission to begin an empty ledger in the cluster's own etcd, or in a ledger folder.
 
 Members whose disks were all replaced look just like new ones. So `cluster init` leaves one permit
 beside the file that it writes, which copies of that file lack. A node or client that finds it
-passes it on, and removes it once the ledger serves.
+passes it on, and removes it once the ledger serves. A folder needs one only if its file names no
+mount.
 """
 
 import os
@@ -29,7 +30,7 @@ class Permit:
 
     @classmethod
     def of_member(cls, folder: Path) -> Self:
-        """Find the permit that a client has passed to the member in `folder`."""
+        """Find the permit that was passed to the member or coordinator in `folder`."""
         return cls(folder / _NAME)
 
     def is_given(self) -> bool:

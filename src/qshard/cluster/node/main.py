@@ -108,11 +108,15 @@ def run_node(
                 settings = replace(
                     settings, down_stamp=_await_store(cluster, cluster.store, folder)
                 )
+            permit = Permit.beside(path)
+            if index is not None and cluster.shared_directory and permit.is_given():
+                settings.permit.give()
+                permit.use_up()
             if index is not None and cluster.members:
                 from qshard.cluster.etcd.former_folder import FormerFolder
                 from qshard.cluster.etcd.member import EtcdMember
 
-                home, permit = settings.etcd_folder, Permit.beside(path)
+                home = settings.etcd_folder
                 former = FormerFolder(path, cluster, index, home)
                 member = EtcdMember(cluster, index, home, log.warning, former, permit)
                 member.start()

@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
+from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.storage.backends import shards_in_bucket
@@ -54,6 +55,11 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     @property
     def etcd_folder(self) -> Path:
         return Path(self.folder, MEMBER_FOLDER)
+
+    @property
+    def permit(self) -> Permit:
+        """Where this node keeps a permit that it has been passed."""
+        return Permit.of_member(self.etcd_folder if self.cluster.members else Path(self.folder))
 
     @property
     def rank_ports(self) -> range | None:
