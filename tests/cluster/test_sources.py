@@ -66,8 +66,8 @@ class Site:
 def replace_state(site, **options):
     (before,) = site.entry("source").vectors.values()
     qshard.resume(site["source"], cluster=site.connection, **options)
-    assert before.state.content not in {
-        x.state.content for x in site.entry("source").vectors.values()
+    assert before.state.digest not in {
+        x.state.digest for x in site.entry("source").vectors.values()
     }
 
 
