@@ -3,6 +3,7 @@
 import json
 import logging
 import subprocess
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -153,3 +154,19 @@ def test_a_log_gets_a_line_every_half_minute(clock, capsys):
         "step 4: backward, 30% done, 70 s left",
         "step 4: backward, 60% done, 40 s left",
     ]
+
+
+def test_entering_a_phase_copies_none_of_the_earlier_ones():
+    timeline = estimates.Timeline(0, lambda: (0, 0))
+    for _ in range(20_000):
+        timeline.enter("hamiltonian")
+    tracemalloc.start()
+    try:
+        sizes = []
+        for _ in range(2):  # A list that grows now and then does not do so twice in a row.
+            tracemalloc.clear_traces()
+            timeline.enter("hamiltonian")
+            sizes.append(tracemalloc.get_traced_memory()[1])
+    finally:
+        tracemalloc.stop()
+    assert min(sizes) < 20_000

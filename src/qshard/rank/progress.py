@@ -66,7 +66,7 @@ class Timeline:
 
     def __init__(self, rank: int, exchanged: Callable[[], tuple[float, ...]]) -> None:
         self.rank, self._exchanged = rank, exchanged
-        self.entered: tuple[tuple[str, Usage], ...] = ()
+        self.entered: list[tuple[str, Usage]] = []
         self.phase_s: float | None = None
         """How long the last of them will compute, if its own pace shows that."""
         self.requests = 0
@@ -78,7 +78,8 @@ class Timeline:
         return Usage(time.monotonic() - exchange_s, exchange_s, *counts)
 
     def enter(self, phase: str) -> None:
-        self.entered, self.phase_s = (*self.entered, (phase, self.now())), None
+        self.entered.append((phase, self.now()))
+        self.phase_s = None
 
     @contextmanager
     def computing(self, phase: str, run: Action, part: Slice) -> Iterator[None]:
@@ -103,7 +104,7 @@ class ProgressEstimator:
         self._share = 0.0
 
     def begin(self, request: Request) -> None:
-        self._timeline.entered, self._share, self._request = (), 0.0, request
+        self._timeline.entered, self._share, self._request = [], 0.0, request
         self._timeline.requests += 1
 
     def end(self) -> None:
@@ -114,7 +115,7 @@ class ProgressEstimator:
 
     def estimate(self, least_s: float) -> Progress | None:
         """Estimate the progress of a request that has run for `least_s`. Its share never falls."""
-        request, entered, now = self._request, self._timeline.entered, self._timeline.now()
+        request, entered, now = self._request, [*self._timeline.entered], self._timeline.now()
         if request is None or not entered:
             return None
         (phase, began), phases = entered[-1], self._phases_of(request)

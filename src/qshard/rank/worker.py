@@ -263,9 +263,7 @@ class Worker:
             self._count_sent_from(*checkpoint.sent)
             state.stopwatch.continue_lap(checkpoint.seconds)
             now = self.timeline.now()
-            self.timeline.entered = tuple(
-                (name, now.since(age)) for name, age in checkpoint.phase_ages
-            )
+            self.timeline.entered = [(name, now.since(age)) for name, age in checkpoint.phase_ages]
             on_arrival()
 
         self._replay.play(checkpoint.effects, arrive)
