@@ -1,6 +1,7 @@
 """An evolution in time. Each step commits the row of observables at one time."""
 
 from collections.abc import Generator, Sequence
+from statistics import fmean
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -139,7 +140,7 @@ class TimeEvolution(Procedure):
         return [ask._replace(saves=(PSI,)), ask] if self.save_state != "never" else [ask]
 
     def actions(self, stops: Sequence[int]) -> Actions:
-        reached, unsaved_s = self._record.latest, 0.0
+        reached = self._record.latest
         if not (self.restored_ask and reached):
             if self._record.proof is None:
                 proof = (yield self._ask_proof()).vectors[_PROOF_VECTOR].digest
@@ -150,7 +151,8 @@ class TimeEvolution(Procedure):
             reached = yield from self._catch_up()
         ask = self.restored_ask
         while self.has_steps_left:
-            is_due = self.save_state != "never" and unsaved_s > UNSAVED_S and self.can_afford_a_save
+            recent = self.entry.steps.recent
+            is_due = self._is_save_due(recent[-1].seconds if recent else 0.0)
             saves = (PSI,) if is_due or self.saves_at(self.step + 1) else ()
             answer: JointAnswer = yield (ask := ask or self._ask_row(reached)._replace(saves=saves))
             arrival, energy = codec.decode(answer.outcome.data, Arrival), answer.outcome.energy
@@ -158,7 +160,8 @@ class TimeEvolution(Procedure):
             reached, state = arrival.reached, answer.vectors[PSI] if ask.saves else None
             advance = self._advance(self.step + 1, reached, state)
             yield Commit(replace(advance, answer=StoredAnswer("", energy, arrival.row)), True)
-            unsaved_s = 0.0 if state else unsaved_s + self.entry.steps.recent[-1].seconds
+            if self._is_save_due():  # The stretch was longer than the last.
+                yield from self._save(reached)
             ask = None
         if self._owes_its_state:
             yield from self._save(reached)
@@ -172,6 +175,17 @@ class TimeEvolution(Procedure):
         is_saved = self.entry.saved and self.entry.saved.step == self.step
         return self.is_complete and self.save_state != "never" and not is_saved
 
+    @property
+    def _unsaved_s(self) -> float:
+        """Estimate the work since the last save. The entry may hold only the latest steps of it."""
+        saved = self.entry.saved.step if self.entry.saved else 0
+        known = [each.seconds for each in self.entry.steps.recent if each.step > saved]
+        return (self.step - saved) * fmean(known) if known else 0.0
+
+    def _is_save_due(self, further_s: float = 0.0) -> bool:
+        is_long = self._unsaved_s + further_s > UNSAVED_S
+        return is_long and self.save_state != "never" and self.can_afford_a_save
+
     def _catch_up(self) -> _Reaching:
         """Bring new ranks to the last committed step, or to a repetition that takes its place."""
         latest = self._record.latest
@@ -180,7 +194,7 @@ class TimeEvolution(Procedure):
             yield self._ask_leg(reached, reached.time)._replace(digests={PSI: latest.digest})
         if latest not in (None, reached):
             yield from self._require_last_row(reached)
-        message, saved = "", self.entry.saved
+        message = ""
         if self.files_are_damaged:
             message = f"the state of step {self.step} was computed and saved again"
         elif latest not in (None, reached):
@@ -188,11 +202,8 @@ class TimeEvolution(Procedure):
                 f"the state of step {self.step} came out otherwise when tested machines repeated "
                 "it, twice alike. The evolution goes on from the repetition"
             )
-        recent = self.entry.steps.recent
-        repeated_s = sum(
-            each.seconds for each in recent if each.step > (saved.step if saved else 0)
-        )
-        if self.files_are_damaged or (self.save_state != "never" and repeated_s > UNSAVED_S / 2):
+        is_due = self.save_state != "never" and self._unsaved_s > UNSAVED_S / 2
+        if self.files_are_damaged or is_due:
             yield from self._save(reached, message)
         elif message:
             events = repair_events(message)
