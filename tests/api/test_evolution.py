@@ -233,3 +233,10 @@ def test_the_command_gives_the_same(quench, tmp_path):
     assert back["energies"] == pytest.approx(quench.energies[:1], abs=1e-12)  # H is the run's.
     words = "plan", "neel.qasm", "FCIDUMP", "--evolve", "--ranks", "1"
     assert qshard_json(*words, cwd=tmp_path)[-1]["vectors"] == 4
+
+
+def test_imaginary_time_names_coefficients_that_are_too_large_for_its_bound(cluster):
+    start, pair = qshard.CircuitBuilder(2).x(0).build(), qshard.heisenberg(2, j=3e8)
+    with pytest.raises(InputError, match="larger units") as refusal:
+        qshard.evolve(start, pair, [2e-8], imaginary=True, cluster=cluster)
+    assert "little or nothing" not in str(refusal.value)

@@ -23,6 +23,8 @@ _ROUNDING = 1e-15
 _ROUNDED_SHARE = 1e-16
 """Of H's weight. Its products err alike in every segment, as if H had such a term."""
 _LEAST_GROWTH = 1e-6
+_USUAL_LOG_GROWTH = 5.0
+"""A start with an overlap of 1% stays below it, and is then not to blame."""
 _HORIZONS = 4
 """An estimate of the lowest energy serves for so many times the time at which it is made."""
 _LOG_OF_ODDS = 14.0
@@ -47,11 +49,23 @@ def with_errors_bounded(operators: Operators, reached: Reached) -> Reached:
     if (error := _error(operators, reached, reached.floor)) > _ACCURACY:
         raise InputError(
             f"at the time {reached.time:g}, rounding errors may have grown to {min(error, 1):.0e}, "
-            f"since the start has little or nothing of the lowest state, at {reached.floor:.6g}. "
-            "That may have another spin or symmetry. The earlier rows hold. Give shorter times or "
-            "a start that overlaps it, or find the lowest state of one spin or irrep with exact"
+            f"since {_cause(reached)}"
         )
     return reached
+
+
+def _cause(reached: Reached) -> str:
+    """Say why the bound is too large, and what to do."""
+    if -reached.floor * reached.time - reached.log_norm < _USUAL_LOG_GROWTH:
+        return (
+            "the coefficients of H or of an observable are large, and the limit of 1e-10 is "
+            "absolute. The earlier rows hold. Give the operators in larger units"
+        )
+    return (
+        f"the start has little or nothing of the lowest state, at {reached.floor:.6g}. "
+        "That may have another spin or symmetry. The earlier rows hold. Give shorter times or "
+        "a start that overlaps it, or find the lowest state of one spin or irrep with exact"
+    )
 
 
 def _error(operators: Operators, reached: Reached, lowest: float) -> float:
