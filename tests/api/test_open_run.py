@@ -140,3 +140,22 @@ def test_long_gradients_get_short_pages(cluster, tmp_path):
             found = [objective.value_and_gradient(point)[1][-1] for point in points]
         assert_allclose(found, -np.sin(np.arange(7)), rtol=0, atol=1e-10)
     assert len(RunView(RunFolder(tmp_path)).entry.answers.recent) <= 2
+
+
+def test_a_program_that_survives_points_outside_the_domain_is_replayed(tmp_path, cluster):
+    circuit = qshard.formats.parse_qasm(
+        'OPENQASM 3; include "stdgates.inc"; input float p; qubit[2] q; ry(sqrt(p)) q[0];'
+    )
+    operator = qshard.PauliSum.from_terms([(1.0, "Z0")])
+
+    def program():
+        with qshard.open_run(circuit, operator, run=tmp_path / "r", cluster=cluster) as objective:
+            first = objective.value([4.0])
+            with pytest.raises(InputError, match="the value of an angle is not finite"):
+                objective.value([-1.0])
+            with pytest.raises(InputError, match="a derivative of an angle is not finite"):
+                objective.value_and_gradient([0.0])
+            return first, objective.value([0.0]), objective.value([9.0])
+
+    assert_allclose(first := program(), np.cos([2, 0, 3]), rtol=0, atol=1e-14)
+    assert program() == first

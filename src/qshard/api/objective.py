@@ -80,12 +80,24 @@ class Objective:
             if not self._ahead:
                 self._ahead += self._proposer.answers(self.step + 1, point, wants_gradient)
             answer = self._ahead[0]
-            if answer.point != point_hash(point):
-                raise self._refusal("at other parameters")
-            if wants_gradient and answer.numbers is None:
-                raise self._refusal("without the gradient")
+            is_elsewhere = answer.point != point_hash(point)
+            if is_elsewhere or (wants_gradient and answer.numbers is None):
+                self._require_domain(point, wants_gradient)
+                raise self._refusal(
+                    "at other parameters" if is_elsewhere else "without the gradient"
+                )
             self.step += 1
             return self._ahead.popleft()
+
+    def _require_domain(self, point: Floats, wants_gradient: bool) -> None:
+        """Raise the error that the ranks gave for this point, if any. It has left no step."""
+        from qshard.model.tape import AngleTape  # It loads Numba.
+
+        angles = [angle for gate in self._circuit.gates for angle in gate.angles]
+        tape = AngleTape(angles, len(point))
+        tape.values(point)
+        if wants_gradient:
+            tape.derivatives(point)
 
     def _refusal(self, how: str) -> InputError:
         return InputError(
