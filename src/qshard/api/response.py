@@ -47,8 +47,8 @@ class SpectrumOptions(Resources, total=False):
 
     hamiltonian: OperatorLike | None
     """By default that of the state's run, without penalties."""
-    steps: int
-    """The applications of H to each operator's image, by default 300. More extend a run."""
+    steps: int | None
+    """The applications of H to each image, by default the run's or 300. More extend a run."""
     run: FilePath | None
     """A directory, or with `cluster` a name. Without one, nothing is kept."""
     spin_order: SpinOrder | None
@@ -235,7 +235,8 @@ def respond(
         given.get("detach", False),
         given.get("hamiltonian"),
     )
-    steps = whole_number("steps", given.get("steps", _STEPS), 1, MOST_APPLICATIONS)
+    asked = given.get("steps")
+    steps = _STEPS if asked is None else whole_number("steps", asked, 1, MOST_APPLICATIONS)
     check_schedule(None, given.get("save_state"))
     if detach and run is None:
         raise InputError("a spectrum that is detached needs a run")
@@ -253,6 +254,8 @@ def respond(
                 measured = codec.decode(entry.spec.settings, ResponseSettings)
                 settings = codec.encode(replace(measured, state=start, question=question))
                 problem = client.problem(ref)
+                if asked is None and entry.activity.total_steps:
+                    steps = measured.applications_in(entry.activity.total_steps)
             else:
                 problem, settings = _new_run(
                     connection, options, source, problem, questions, question, steps

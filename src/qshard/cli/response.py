@@ -41,8 +41,12 @@ class RecurrenceOptions:
         Path | None, Option(help="An operator or an FCIDUMP.", show_default="the state's run's")
     ] = None
     steps: Annotated[
-        int, Option(help="Applications of H for each operator. More extend the run.")
-    ] = 300
+        int | None,
+        Option(
+            help="Applications of H for each operator. More extend the run.",
+            show_default="the run's, or 300",
+        ),
+    ] = None
     frequencies: Annotated[
         str | None,
         Option(metavar="W,W,...|FIRST:LAST:COUNT", help="Print the function there, not its poles."),

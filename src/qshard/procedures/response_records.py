@@ -60,6 +60,10 @@ class ResponseSettings(Struct, frozen=True, eq=False, kw_only=True):
         """Count the run's steps until each recurrence has so many applications."""
         return len(self.recurrences) * -(-applications // self.stride)
 
+    def applications_in(self, total_steps: int) -> int:
+        """Count each recurrence's applications after so many of the run's steps."""
+        return self.stride * -(-total_steps // len(self.recurrences))
+
     def row(self, number: int, origin: ChainLink, found: Floats) -> Floats:
         """Pack one step's numbers. All of a run's rows are equally long."""
         width = 2 + 2 * max(len(self.held_for(each)) for each in self.recurrences)
