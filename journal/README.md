@@ -113,6 +113,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [peer-links.md](peer-links.md) | Chunks, checksums and peers in flight over TCP |
 | | [overlap.md](overlap.md) | Computing while a remap is on the wire |
 | | [one-schedule.md](one-schedule.md) | One rule and two queues for all computing and sending |
+| | [footprints.md](footprints.md) | What a task touches, and the checks of a schedule and of lent psi |
 | | [where-the-time-goes.md](where-the-time-goes.md) | A step on 512 ranks: computing, sending and waiting |
 | | [speed-over-0.4.1.md](speed-over-0.4.1.md) | Whole steps with all levers, against the last release |
 | | [serial-work.md](serial-work.md) | Tables that one thread built in every step, and what still keeps steps from their links |
