@@ -54,15 +54,32 @@ So is one within the gates of an energy alone.
 
 `tests/support/order_cases.py` has 44 small plans. A case draws one of all candidate placements on 1 to 17 ranks, the machines, spare memory, threads, handovers and an order. Its results must have the bits of one rank, which NumPy confirms to 1e-10.
 
-@@CASES@@
+The seeds 0 to 1,999 all passed, in about 100 minutes of one core.
+
+| Of 2,000 cases | Had |
+| --- | --- |
+| 63 to 302 | Each number of ranks |
+| 998, 726, 184, 92 | A full vector, a sector, even storage, half storage |
+| 242 | Rounds of lent psi, 51 of them after a move. In 101 cases psi was displaced |
+| 458 | Schedules with over twice as many instructions as tasks |
+| 229, 402, 321 | Excursions, unequal shares, kept states |
+| 376, 1,015 | Handovers allowed, several threads |
+
+Evolutions, searches and screenings are not among the subjects. Their operators repeat as those of a loss do, which is one.
 
 Two gaps cannot change a value once the others are closed, since the order already follows from them: that displaced buffers lie in psi, and that taking back writes it. So the cases also compare the vectors before and after each task with its footprint.
 The test's first failures were its own: it shuffled the moves that run one by one, which have no footprints.
 
 ## The main job on a real molecule
 
-Water in 12 orbitals (24 qubits), under two layers of RY and CZ, took four steps of SGD on a standing cluster, with the grid. A machine was killed in the second step, and a twin ran without faults.
+Water in 12 orbitals (24 qubits), under two layers of RY and CZ, took three or four steps of SGD on a standing cluster, with the grid. A machine was killed in the second step, and a twin ran without faults.
 The reference applies H with PySCF to each count of electrons, and takes the gradient with NumPy. With its symmetry this molecule mostly takes a tour, so its orbitals were mixed by a random rotation.
-On 15 ranks the planner prefers a tour even so, and was made to lend psi.
+For 15 ranks the planner takes a tour even so. Those runs were therefore given the plan for three ranks, as a run that began on three would have.
 
-@@MAIN@@
+| Ranks | Error of the gradient: Jordan-Wigner | Bravyi-Kitaev | Parity, with no spare memory |
+| --- | --- | --- | --- |
+| 2 | 1.3e-14 | 3.8e-15 | 1.4e-14 |
+| 3 | 3.1e-15 | 3.6e-15 | 2.7e-15 |
+| 15 | 3.1e-15 | 3.6e-15 | 2.7e-15 |
+
+All nine lent psi, and their energies were within 6e-13. No twin had a failure. Each killed run repeated only its second step, and ended with its twin's bits.

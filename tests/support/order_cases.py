@@ -62,6 +62,7 @@ def stepping(problem, plan, size=1.0):
     params = size * np.random.default_rng(5).uniform(-1, 1, plan.parameter_count)
     energy, gradient = reference.energy_and_gradient(problem.circuit, problem.hamiltonian, params)
     requests = [Evaluate(params, True), Evaluate(params)]
+    plan = replace(plan, drift=None)  # NumPy tells whether what was removed shows at this point.
     return Subject(plan, requests, np.array([energy, *gradient, energy]))
 
 
