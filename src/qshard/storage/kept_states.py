@@ -5,15 +5,15 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from qshard.storage.manifest import PSI, KeptState, RunEntry, SavedState
-from qshard.storage.state import Content, StoredState
+from qshard.storage.state import StateContent, StoredState
 
 
-def kept_state(entry: RunEntry, content: Content) -> KeptState | None:
+def kept_state(entry: RunEntry, content: StateContent) -> KeptState | None:
     """Find the record by which a run keeps this state, if it has one."""
     return next((each for each in entry.kept if each.state.content == content), None)
 
 
-def with_reader(entry: RunEntry, content: Content, reader: str) -> tuple[KeptState, ...]:
+def with_reader(entry: RunEntry, content: StateContent, reader: str) -> tuple[KeptState, ...]:
     """Keep a state for one more reader. Nothing changes if the run does not have it."""
     own = (KeptState(each.state, step=each.step) for each in entry.saved_states)
     found = next((each for each in (*entry.kept, *own) if each.state.content == content), None)
@@ -23,7 +23,7 @@ def with_reader(entry: RunEntry, content: Content, reader: str) -> tuple[KeptSta
 
 
 def with_readers(
-    entry: RunEntry, readers: Mapping[Content, Iterable[str]]
+    entry: RunEntry, readers: Mapping[StateContent, Iterable[str]]
 ) -> tuple[KeptState, ...]:
     """Replace the readers of some states, and give up those that are left without any."""
     kept = (

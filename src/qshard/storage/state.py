@@ -13,7 +13,7 @@ from qshard.state.ownership import Ownership
 _DIGEST_BYTES = 8
 _FILE_HASH_BYTES = 16
 
-Content: TypeAlias = tuple[Shape, int]
+StateContent: TypeAlias = tuple[Shape, int]
 """Tells a stored vector from others, whichever run, files and ranks hold it. It has no phase."""
 
 
@@ -96,7 +96,7 @@ class StoredState(Struct, frozen=True):
         return sum(map(self._digest_of, range(self.shards))) % 2**64
 
     @property
-    def content(self) -> Content:
+    def content(self) -> StateContent:
         return replace(self.shape, global_bits=0, global_row_bits=0), self.digest
 
     def record(self, shard: int) -> ShardRecord:

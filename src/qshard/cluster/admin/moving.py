@@ -15,7 +15,7 @@ from qshard.storage.containment import RunCopy
 from qshard.storage.ledger import LEASE_LOG, DamagedError, Ledger, UnavailableError
 from qshard.storage.places import DiskPlace, FilePlace
 from qshard.storage.run_import import ImportedRun, LackingFilesError, RunImport, abandoned_attempts
-from qshard.storage.state import Content, StoredState
+from qshard.storage.state import StateContent, StoredState
 from qshard.storage.state_copies import copy_state
 from qshard.storage.tally import LogTally
 from qshard.storage.view import NoSuchRunError
@@ -71,9 +71,9 @@ class _Move:
         self._runs = RunImport(target, origin, deletions="undone", copy_state=self._copy)
         self._whole: set[tuple[str, str]] = set()
         """The runs and attempts whose files have been seen to be in the new cluster."""
-        self._left_behind: set[Content] = set()
-        self._arrived: set[Content] = set()
-        self._read: list[tuple[str, str, Content]] = []
+        self._left_behind: set[StateContent] = set()
+        self._arrived: set[StateContent] = set()
+        self._read: list[tuple[str, str, StateContent]] = []
         """Each reader, with the name of its source and the state."""
 
     def bring(self, name: str) -> tuple[ImportedRun | None, list[str]]:

@@ -12,7 +12,7 @@ from qshard.procedures.kinds import may_be_read, vectors_read_by
 from qshard.storage.ledger import DamagedError, Ledger, UnavailableError, is_answering
 from qshard.storage.manifest import RunEntry
 from qshard.storage.names import is_taken
-from qshard.storage.state import Content
+from qshard.storage.state import StateContent
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import clock
 
@@ -27,9 +27,9 @@ _MOST_AWAITED_READS = 16
 class StateUse(NamedTuple):
     """The stored states that one run has for others to read, and those that it reads."""
 
-    held: set[Content]
-    kept: set[Content]
-    read: dict[Content, str]
+    held: set[StateContent]
+    kept: set[StateContent]
+    read: dict[StateContent, str]
     """With the run that it was given for each."""
 
 

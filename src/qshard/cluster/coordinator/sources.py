@@ -26,7 +26,7 @@ from qshard.storage.kept_states import kept_state, with_reader, with_readers
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.manifest import KeptState, RunEntry
 from qshard.storage.run import Run
-from qshard.storage.state import Content
+from qshard.storage.state import StateContent
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import clock
 
@@ -40,9 +40,9 @@ class Sources:
 
     def __init__(self, runs: LeaderRuns) -> None:
         self._runs, self._context = runs, runs.context
-        self._submitted = Counter[tuple[str, Content]]()
+        self._submitted = Counter[tuple[str, StateContent]]()
         """The readers that may not exist yet, with their states."""
-        self._named: dict[Content, str] = {}
+        self._named: dict[StateContent, str] = {}
         """The folders in which a private cluster's calls have last named each state."""
 
     @asynccontextmanager
@@ -242,7 +242,7 @@ def _has_own_copy(entry: RunEntry, vector: StoredVector) -> bool:
     return bool((kept := kept_state(entry, vector.state.content)) and kept.source)
 
 
-def _readers_in(uses: dict[str, StateUse], source: str, content: Content) -> set[str]:
+def _readers_in(uses: dict[str, StateUse], source: str, content: StateContent) -> set[str]:
     """Find the runs that were given a state of `source`, or that can find it nowhere else."""
     holders = {name for name, use in uses.items() if content in use.held} - {source}
     return {

@@ -26,7 +26,7 @@ from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.manifest import TEMPORARY, KeptState, RunEntry, RunSpec, identity_of
 from qshard.storage.run import Run
 from qshard.storage.saved_files import files_of_states
-from qshard.storage.state import Content
+from qshard.storage.state import StateContent
 from qshard.storage.state_copies import link_state
 
 
@@ -36,7 +36,7 @@ class Targets:
     def __init__(self, job: RunJob) -> None:
         self._job, self._context = job, job.context
         self._lost: list[StoredVector] = []
-        self._repairs = Counter[tuple[int, Content]]()
+        self._repairs = Counter[tuple[int, StateContent]]()
         """By the job's step and the state."""
         self._has_failed_to_copy = False
 
