@@ -59,12 +59,13 @@ def test_a_molecule_that_the_caller_holds_or_has_changed_keeps_its_integrals(
 ):
     same = {"run": tmp_path, "steps": 1, "cluster": cluster}
     qshard.solve(WATER, **same)
+    qshard.solve(qshard.load_molecule(WATER), **same)
     elsewhere(monkeypatch)
     near = qshard.load_molecule(WATER)
-    qshard.solve(near, **same)
+    qshard.solve(WATER, **same)
     elsewhere(monkeypatch, conv_tol=1e-3, conv_tol_grad=1.0)
     changed = replace(near, one_body=near.one_body + 1e-6 * np.eye(7))
-    for molecule in changed, qshard.load_molecule(WATER):
+    for molecule in near, changed, qshard.load_molecule(WATER):
         with pytest.raises(qshard.InputError, match="another molecule"):
             qshard.solve(molecule, **same)
 
