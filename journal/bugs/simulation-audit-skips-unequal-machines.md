@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A comparison is same, different or not comparable. After the third, ranks start with equal shares and no spare memory. If the state fits only in unequal shares, the run ends with a stored `unaudited` notice.
 
-**Test.** `tests/cluster/test_debts_and_doubts.py`: `test_a_simulation_s_rehearsals_are_compared_on_machines_with_unequal_cores` and `test_a_simulation_that_fits_only_in_unequal_shares_says_what_is_not_audited`
+**Test.** `tests/cluster/test_debts_and_doubts.py`: `test_a_simulation_s_rehearsals_are_compared_on_machines_with_unequal_cores`. The notice for a state that fits only in unequal shares has no test

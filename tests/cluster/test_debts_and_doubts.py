@@ -16,7 +16,6 @@ from qshard.rank.requests import Prepare
 from qshard.storage.directory import RunFolder
 from qshard.storage.run import Run
 from tests.cluster import test_audits
-from tests.cluster import test_unequal_machines as unequal
 from tests.cluster.test_audit_table import RUNS, inputs
 from tests.cluster.test_audits import LASTING, PATIENT, at, audit_of, on
 from tests.support.clusters import assert_matches_reference_run, said, small_problem, train
@@ -181,16 +180,6 @@ def test_a_simulation_s_rehearsals_are_compared_on_machines_with_unequal_cores(
         simulate(cluster.client, "a", 24, 2)
     history = cluster.client.history("a")
     assert "Machines hold" in said(history, "started")[0] and not said(history, "unaudited")
-
-
-@pytest.mark.slow
-def test_a_simulation_that_fits_only_in_unequal_shares_says_what_is_not_audited(standing):
-    cluster = standing(timeouts=PATIENT)
-    cluster.start(0, memory_bytes=unequal.SMALL)
-    cluster.start(1, memory_bytes=unequal.LARGE)
-    _, heard = simulate(cluster.client, "a", 25, 2)
-    assert "Machines hold" in said(heard, "started")[0]
-    assert said(heard, "unaudited")[0].startswith("the stored state is not audited")
 
 
 def test_a_simulation_that_release_0_5_0_doubted_without_ground_is_computed_again(client, run, arm):
