@@ -38,11 +38,22 @@ address_of() {
     scontrol show node "$1" | sed -n 's/.*NodeAddr=\([^ ]*\).*/\1/p'
 }
 
+# Up to release 0.4.1 the amplitudes lay beside the ledger, and 0.5.0 only linked them into the store.
+old=$home/shards new=$home/ledger/shards
+if [[ -d $old && -d $home/ledger ]] && [[ ! -e $new || -L $new ]]; then
+    if [[ ! -L $old && $(stat -Lc %d "$old") == "$(stat -Lc %d "$home/ledger")" ]]; then
+        rm -f "$new"
+        mv -T "$old" "$new"
+        ln -s ledger/shards "$old"
+    else # A link or a mount keeps them on other storage. A copy could outlast the job.
+        [[ -e $new ]] || ln -sfn "$(realpath "$old")" "$new"
+        echo "warning: $new is a link, so copy the store with cp -aL" >&2
+    fi
+fi
+
 # The cluster lives in a store and names no machine, so one file serves every allocation.
 cluster=$home/jobs.toml
 if [[ ! -e $cluster ]]; then
-    # Up to release 0.4.1 the amplitudes lay beside the ledger.
-    [[ ! -d $home/shards || ! -d $home/ledger ]] || ln -sfn ../shards "$home/ledger/shards"
     case $(address_of "$SLURMD_NODENAME") in
     127.0.0.1) listen=127.0.0.1 ;;
     *:*) listen=:: ;;

@@ -117,6 +117,22 @@ def test_the_time_limit_requeues_a_job_that_still_waits_for_its_cluster(
     assert "time limit is near" in capfd.readouterr().out
 
 
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_an_upgraded_store_holds_its_own_amplitudes(start, tmp_path, is_linked):
+    """Release 0.5.0 has left a link in the stores that it took over."""
+    home = tmp_path / "qshard-runs"
+    for folder in "ledger/runs/a", "shards/a":
+        (home / folder).mkdir(parents=True)
+    (home / "shards/a/0.shard").write_text("amplitudes")
+    if is_linked:
+        (home / "ledger/shards").symlink_to("../shards")
+        (home / "jobs.toml").touch()
+    assert start(0).wait() == start(1).wait() == 7
+    (tmp_path / "project").mkdir()
+    moved = (home / "ledger").rename(tmp_path / "project/store")
+    assert (moved / "shards/a/0.shard").read_text() == "amplitudes"
+
+
 def test_the_runs_and_amplitudes_of_an_earlier_release_become_the_store(start, tmp_path):
     home = tmp_path / "qshard-runs"
     for folder in "ledger/runs/a", "shards/a":
