@@ -12,6 +12,7 @@ from qshard.formats import write_fcidump, write_operator
 from qshard.procedures.response_records import ResponseRecord
 from qshard.storage.containment import RunCopy
 from qshard.storage.directory import RunFolder
+from qshard.storage.view import RunView
 from tests.support import commands
 from tests.support.commands import qshard_json
 from tests.support.evolutions import neel, spin_on
@@ -77,6 +78,36 @@ def test_an_interrupted_run_ends_with_the_same_bits(ground, green, cluster, tmp_
     assert bits(qshard.read_spectrum(tmp_path / "r", cluster=cluster))[:3] == bits(green)[:3]
     qshard.resume(tmp_path / "r", cluster=cluster)
     assert bits(qshard.greens_function(ground, [0, 2], **given)) == bits(green)
+
+
+def saved_in(run):
+    return {name: each.state for name, each in RunView(RunFolder(run)).entry.vectors.items()}
+
+
+@pytest.mark.parametrize("recurrence", [0, -1], ids=["of another plan", "of the last plan"])
+@pytest.mark.parametrize("repairs", [True, False], ids=["repair", "more steps"])
+def test_a_damaged_file_costs_only_its_own_recurrence(
+    repairs, recurrence, ground, green, cluster, tmp_path
+):
+    shutil.copytree(green.run, run := tmp_path / "r")
+    before = saved_in(run)
+    name = sorted(each for each in before if each.startswith("psi"))[recurrence]
+    path = next(run.rglob(f"{before[name].attempt}/*.shard"))
+    path.write_bytes(b"\xff" * path.stat().st_size)
+    if repairs:
+        assert qshard.verify(run, repair=True, cluster=cluster).repaired
+        after = saved_in(run)
+        assert {k: own.digest for k, own in after.items()} == {
+            k: own.digest for k, own in before.items()
+        }
+        changed = {each for each in before if after[each].attempt != before[each].attempt}
+        assert changed == {name, name.replace("psi", "lam")}
+    else:
+        qshard.resume(run, steps=50, save_state="never", cluster=cluster)
+        assert len(saved_in(run)) == len(before) - 2
+    assert not qshard.verify(run, cluster=cluster).problems
+    found = qshard.greens_function(ground, [0, 2], steps=50, run=run, cluster=cluster)
+    assert bits(found) == bits(qshard.greens_function(ground, [0, 2], steps=50, cluster=cluster))
 
 
 @pytest.mark.parametrize("replans", [False, True])

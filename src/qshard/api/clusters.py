@@ -124,23 +124,33 @@ def cluster_clear(cluster: Connection | FilePath = _DEFAULT_FILE) -> list[str]:
 def cluster_drain(
     node: str, cluster: Connection | FilePath = _DEFAULT_FILE, *, timeout: float | None = None
 ) -> None:
-    """Keep jobs off a node until `cluster_lift`. Returns when their ranks have left it.
+    """Keep jobs off a node until `cluster_lift`. Returns when it is no longer needed.
 
-    They leave within the node's notice. It stays drained if that takes over `timeout` seconds.
+    Ranks leave within the node's notice, and its saved files are copied. If no other machine can
+    take one, that is logged. It stays drained if all this takes over `timeout` seconds.
     """
     deadline = time.monotonic() + (math.inf if timeout is None else timeout)
     with connected(cluster) as connection:
         connection.client.drain(node, _time_until(deadline))
         survey = partial(connection.client.cluster_status, settled=True)
-        while jobs := [
-            job for job in survey(silence_s=_time_until(deadline)).jobs if node in job.machines
-        ]:
+        while work := _work_on(node, found := survey(silence_s=_time_until(deadline))):
             if time.monotonic() >= deadline:
-                raise RefusedError(
-                    f"{node} takes no more jobs, but after {timeout:g} s "
-                    f"{jobs[0].run or 'a request'} is still finishing a step on it"
-                )
+                raise RefusedError(f"{node} takes no more jobs, but after {timeout:g} s {work}")
             time.sleep(_POLL_S)
+    if runs := [run for each in found.nodes if each.name == node for run in each.only_copies]:
+        log.warning(
+            "keep the disk of %s: no machine that stays could take its saved files of %s",
+            node,
+            ", ".join(runs),
+        )
+
+
+def _work_on(node: str, found: ClusterStatus) -> str:
+    """Say what a drained node is still needed for, if anything."""
+    if jobs := [job for job in found.jobs if node in job.machines]:
+        return f"{jobs[0].run or 'a request'} is still finishing a step on it"
+    is_copying = any(each.copying for each in found.nodes if each.name == node)
+    return "its saved files are still being copied" if is_copying else ""
 
 
 def cluster_lift(node: str, cluster: Connection | FilePath = _DEFAULT_FILE) -> None:

@@ -150,10 +150,10 @@ def drain(
     node: NodeName,
     cluster: FileOption = _DEFAULT_FILE,
     timeout: Annotated[
-        float | None, Option(min=0, help="Seconds to wait for its jobs, before exit code 3.")
+        float | None, Option(min=0, help="Seconds to wait for it, before exit code 3.")
     ] = None,
 ) -> None:
-    """Keep jobs off a node, and wait until those on it have left, within its notice."""
+    """Keep jobs off a node, and wait until its jobs have left and its saved files are copied."""
     qshard.cluster_drain(node, cluster, timeout=timeout)
     say(f"{node} is drained, until you give: qshard cluster lift {shlex.quote(node)}")
 
@@ -291,6 +291,8 @@ def _node_row(node: "NodeStatus") -> tuple[object, ...]:
         node.zone and f"zone {node.zone}",
         "drained" * node.drained,
         "leaving" * node.leaving,
+        "copying its files" * node.copying,
+        f"has the only files of {', '.join(node.only_copies)}" * bool(node.only_copies),
         trouble,
     )
     note = "; ".join(filter(None, notes))

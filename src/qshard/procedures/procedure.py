@@ -141,6 +141,8 @@ class Procedure:
     """Whether its result is the answers to that command's queries, so that `resume` is refused."""
     loads_vectors: ClassVar[bool] = False
     """Whether it goes on from its stored vectors. It must also go on when they are lost."""
+    keeps_intact_vectors: ClassVar[bool] = False
+    """Whether its vectors are independent, so that damage costs only the `damaged_attempts`."""
     proves_a_sample: ClassVar[bool] = False
     """Whether its proof may lack a kernel that a rehearsal runs, and so cannot overrule that."""
     rehearses_hamiltonian: ClassVar[bool] = False
@@ -159,6 +161,8 @@ class Procedure:
     replanned_at: int = 0
     """Digests up to this step were made with other roundings."""
     files_are_damaged: bool = False
+    damaged_attempts: frozenset[str | None] = frozenset()
+    """Those whose files no copy could mend."""
     can_afford_a_save: bool = True
     """Whether enough has been computed since the last save to be worth another."""
     restored_ask: Ask | None = None
@@ -280,6 +284,13 @@ class Procedure:
         `stops` are the forward passes before which a state can be saved, and last their number.
         """
         raise NotImplementedError
+
+    def put_off_save(self, advance: Advance) -> Advance | None:
+        """Take the new files out of an advance, and have the next `actions` save them again.
+
+        None if the advance cannot do without them.
+        """
+        return None
 
     def saves_at(self, step: int) -> bool:
         """Tell whether the goal asks for this step's vectors to be saved."""

@@ -74,7 +74,7 @@ class Response(Procedure):
         "another state, Hamiltonian or operators. Give the same to go on with it, or choose "
         "another --run"
     )
-    loads_vectors = rehearses_hamiltonian = may_end_early = True
+    loads_vectors = rehearses_hamiltonian = may_end_early = keeps_intact_vectors = True
 
     @classmethod
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
@@ -110,6 +110,10 @@ class Response(Procedure):
         return self._next is None
 
     @property
+    def needs_ranks(self) -> bool:
+        return self.has_steps_left or bool(self._damaged)
+
+    @property
     def proof_plan(self) -> str:
         record = self._record
         known = (
@@ -138,11 +142,8 @@ class Response(Procedure):
         return self._ask_extension(number, record.latest[number], self.step + 1)
 
     def actions(self, stops: Sequence[int]) -> Actions:
-        if self.files_are_damaged and not self.is_inside_next_ask:
-            message = "the saved vectors were given up, and are computed again when they are needed"
-            yield self._commit({}, message, saved={})
-        has_images = False
-        while not self.repair_only and (number := self._next) is not None:
+        has_images, is_repair = False, bool(self._damaged)
+        while (number := self._due) is not None:
             start = self._settings.starts[number]
             lacking = [] if self.is_inside_next_ask else self._lacking_files(number)
             if (part := start.source if lacking else start.part) != self._record.part:
@@ -157,11 +158,43 @@ class Response(Procedure):
             if not (has_images or self.is_inside_next_ask):
                 yield from self._hold_images(number)
             has_images = True
-            yield from self._extend(number)
+            yield from self._extend(number) if self.has_steps_left else self._restore(number)
+        if is_repair and (kept := self._kept).keys() != self.entry.vectors.keys():
+            message = "damaged vectors were given up, and are computed again if they are needed"
+            yield self._commit(kept, message if self._damaged else "")
+
+    @property
+    def _damaged(self) -> set[str]:
+        """Name the saved vectors that cannot be loaded. They stay until they are replaced."""
+        vectors = self.entry.vectors.items()
+        return {name for name, each in vectors if each.state.attempt in self.damaged_attempts}
+
+    @property
+    def _kept(self) -> dict[str, SavedState]:
+        """The needed vectors that are of use. One of a recurrence's two is not."""
+        useless = self._damaged.union(*map(_ends_of, self._broken))
+        return {name: each for name, each in self._needed.items() if name not in useless}
+
+    @property
+    def _broken(self) -> list[int]:
+        """List the recurrences that have saved a vector which is now damaged."""
+        damaged = self._damaged
+        return [k for k in self._settings.recurrences if damaged and damaged & {*_ends_of(k)}]
+
+    @property
+    def _due(self) -> int | None:
+        """The recurrence to take further, or else the first whose save can be made again."""
+        if self.has_steps_left:
+            return self._next
+        if self.save_state == "never" and not self.repair_only:
+            return None
+        latest = self._record.latest if (broken := self._broken) else {}
+        return next((k for k in broken if k in latest and not latest[k].is_last), None)
 
     @property
     def _record(self) -> ResponseRecord:
-        return ResponseRecord.of(self.entry)
+        record, broken = ResponseRecord.of(self.entry), self._broken
+        return replace(record, saved={k: own for k, own in record.saved.items() if k not in broken})
 
     @property
     def _applications(self) -> int:
@@ -186,9 +219,10 @@ class Response(Procedure):
             for each in settings.recurrences
             if settings.starts[each].part == start.part
             and settings.starts[each].source == start.source
-            if not (each in record.saved or record.has_reached(each, goal))
+            if each not in record.saved and (each == number or not record.has_reached(each, goal))
         ]
-        return [k for k in needed if not (record.is_zero(k) or _image(k) in self.entry.vectors)]
+        intact = self.entry.vectors.keys() - self._damaged
+        return [k for k in needed if not (record.is_zero(k) or _image(k) in intact)]
 
     def _change_plan(self, part: int) -> Actions:
         def read(run: RunView, root: str = self._record.root) -> bytes:
@@ -199,18 +233,17 @@ class Response(Procedure):
             return codec.decode(first, _RootPlan).response.others[part - 1] if part else first
 
         plan: bytes = yield Read(read)
-        kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
-        commit = self._commit(kept, plan=codec.content_hash(plan), part=part)
+        commit = self._commit(self._needed, plan=codec.content_hash(plan), part=part)
         needed = self._record.root, *(own for own, _ in self._record.proofs.values())
         yield Commit(replace(commit.advance, plan=plan, other_plans=needed), follows_an_audit=True)
 
-    def _is_needed(self, name: str) -> bool:
-        """Tell whether a vector is other than an image of a part that has reached the goal."""
-        starts, number = self._settings.starts, self._next
-        done = (
-            k for k, each in enumerate(starts) if number is None or each.part < starts[number].part
-        )
-        return name not in map(_image, done)
+    @property
+    def _needed(self) -> dict[str, SavedState]:
+        """The saved vectors, but for the images of parts that have nothing left to do."""
+        starts = self._settings.starts
+        parts = [starts[k].part for k in (self._next, self._due) if k is not None]
+        done = {_image(k) for k, own in enumerate(starts) if all(own.part < part for part in parts)}
+        return {name: each for name, each in self.entry.vectors.items() if name not in done}
 
     def _make_image(self, number: int, saves: bool = False) -> Actions:
         answer: JointAnswer = yield self._ask_image(number)._replace(saves=(PSI,) * saves)
@@ -271,6 +304,11 @@ class Response(Procedure):
             if is_due:
                 yield from self._save(number, link)
 
+    def _restore(self, number: int) -> Actions:
+        """Repeat a recurrence whose saved vectors are damaged, and save them again."""
+        if (link := (yield from self._catch_up(number))) and number in self._broken:
+            yield from self._save(number, link)
+
     def _catch_up(self, number: int) -> Generator[ProcedureAction, Any, ChainLink | None]:
         """Give the ranks the vectors of a recurrence's last commit, and return that, if any."""
         latest, proof = self._record.latest.get(number), self._record.proofs[self._record.part][1]
@@ -322,8 +360,9 @@ class Response(Procedure):
             end_name(number, name): saved_vector(self.step, each)
             for name, each in answer.vectors.items()
         }
-        kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
-        yield self._commit(kept | ends, saved=self._record.saved | {number: link})
+        message = f"the vectors of recurrence {number} were computed and saved again"
+        repair = message if number in self._broken else ""
+        yield self._commit(self._needed | ends, repair, saved=self._record.saved | {number: link})
 
     def _commit(
         self, vectors: dict[str, SavedState] | None = None, repair: str = "", **changes: Any
@@ -358,6 +397,10 @@ class Response(Procedure):
 
     def _interlude(self, request: MakeImage | HoldImage) -> Ask:
         return Ask(Operate(KIND, self.step, codec.encode(request), (PSI,)), is_interlude=True)
+
+
+def _ends_of(number: int) -> list[str]:
+    return [end_name(number, name) for name in (PSI, _LAM)]
 
 
 def _image(number: int) -> str:

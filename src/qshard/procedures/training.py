@@ -27,6 +27,7 @@ from qshard.state.ownership import even_bounds
 from qshard.storage.advance import Advance
 from qshard.storage.history import StoredEvent
 from qshard.storage.manifest import PSI, Manifest, Point, SavedState
+from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 
 _LEFT_START = (
@@ -62,6 +63,7 @@ class Training(Procedure):
         "it, or choose another --run, with --warm-start for this one's parameters"
     )
     _ranks_hold_optimizer = False
+    _put_off_step = 0
     _relaxing_problem: SplitProblem | None = None
 
     @classmethod
@@ -106,10 +108,28 @@ class Training(Procedure):
 
     def actions(self, stops: Sequence[int]) -> Actions:
         self._ranks_hold_optimizer = False
+        yield from self._catch_up_on_save()
         yield from self._repair_saved()
         while self.has_steps_left:
             yield from self._advance()
         yield from self._save_result()
+
+    def put_off_save(self, advance: Advance) -> Advance | None:
+        if not (manifest := advance.manifest):
+            return None
+        self._put_off_step = manifest.step
+        manifest = replace(manifest, state=_without_files(manifest.state))
+        return replace(advance, manifest=manifest, vectors=None)
+
+    def _catch_up_on_save(self) -> Actions:
+        """Make the last step's save if it was put off. `_save_result` makes the final one."""
+        last, saved = self.entry.manifest, self.entry.saved
+        is_due = (
+            self._put_off_step == self.step and self.has_steps_left and self.saves_at(self.step)
+        )
+        if last and is_due and not (saved and saved.step == last.step):
+            yield from self._store(last.step, last.params, last.state.digest)
+        self._put_off_step = 0
 
     def _repair_saved(self) -> Actions:
         if self.files_are_damaged and (saved := self.entry.saved):
@@ -133,7 +153,7 @@ class Training(Procedure):
             is_result = is_result and outcome.energy < before.result.energy
             keeps_start = not is_result
         if (has_ended or step >= self.steps) and not is_result:
-            saved = state = replace(state, attempt=None, file_hashes=b"", nodes=())
+            saved = state = _without_files(state)
         result = best = Point(step, params, outcome.energy, state.digest, outcome.rounding_bound)
         if before and not is_result:
             result = before.result
@@ -263,3 +283,7 @@ class Training(Procedure):
         saved = SavedState(step, params, answer.vectors.get(WHOLE, answer.vectors[PSI]))
         events = repair_events(repair)
         yield Commit(Advance(vectors={PSI: saved}, events=events))
+
+
+def _without_files(state: StoredState) -> StoredState:
+    return replace(state, attempt=None, file_hashes=b"", nodes=())

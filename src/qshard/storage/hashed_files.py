@@ -40,7 +40,10 @@ class HashedFile:
         return CheckpointFile(self._offset, self._hasher.digest())
 
     def require(self, expected: CheckpointFile | SavedFile) -> None:
-        if self.so_far != CheckpointFile(expected.size_bytes, expected.file_hash):
+        """Compare the size and the hash. A shard that no rank has reported yet has only a size."""
+        is_unreported = isinstance(expected, SavedFile) and not expected.file_hash
+        file_hash = self.so_far.file_hash if is_unreported else expected.file_hash
+        if self.so_far != CheckpointFile(expected.size_bytes, file_hash):
             self.problem = self.problem or f"{self.path} is short or altered"
 
     def move(self, piece: memoryview) -> None:

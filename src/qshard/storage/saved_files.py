@@ -1,11 +1,13 @@
 """The files that a run's record names. Any copy that has the recorded hash will do."""
 
+from collections.abc import Mapping
 from typing import TypeAlias
 
 from msgspec import Struct
 
 from qshard.storage.checkpoint import Checkpoint
 from qshard.storage.manifest import RunEntry
+from qshard.storage.retention import attempt_order
 from qshard.storage.state import StoredState
 
 _DOUBLE_BYTES = 8
@@ -18,6 +20,7 @@ class SavedFile(Struct, frozen=True, array_like=True):
     """Relative to the run's shard folder."""
     size_bytes: int
     file_hash: bytes
+    """Empty for a shard whose ranks have not reported it yet."""
 
 
 Writers: TypeAlias = dict[SavedFile, str]
@@ -56,6 +59,17 @@ def files_of_checkpoint(saved: Checkpoint) -> Writers:
         ): node
         for rank, (own, node) in enumerate(zip(saved.files, nodes, strict=True))
     }
+
+
+def unreported_shards(sizes: Mapping[str, int], entry: RunEntry) -> list[SavedFile]:
+    """Pick, from a disk's files and their sizes, the shards that are newer than all saved ones."""
+    orders = (attempt_order(state.attempt or "") for state in entry.states)
+    newest = max(filter(None, orders), default=(-1, -1))
+    return [
+        SavedFile(name, size_bytes, b"")
+        for name, size_bytes in sorted(sizes.items())
+        if name.endswith(".shard") and (attempt_order(name.partition("/")[0]) or newest) > newest
+    ]
 
 
 def files_of_entry(entry: RunEntry) -> Writers:

@@ -53,9 +53,11 @@ class CallHandler:
         owner: ShardOwner = UNSHARED,
     ) -> None:
         self.scheduler = scheduler = Scheduler(settings, membership, election)
-        surveyor = Surveyor(settings, ledger, membership, election, scheduler, ledger_news)
-        scheduler.on_removal = surveyor.mark_changed
         store, timeouts = ShardStore(settings, membership, owner), settings.cluster.timeouts
+        surveyor = Surveyor(
+            settings, ledger, membership, election, scheduler, ledger_news, store.homes
+        )
+        scheduler.on_removal = surveyor.mark_changed
         context = RunContext(
             store,
             election.lease.term,

@@ -60,9 +60,23 @@ class Copies:
             if each not in self._listed or run in self.runs_on[each] or each.name in named
         ]
 
+    def is_listing(self, machine: Machine) -> bool:
+        """Tell whether a machine that has just joined may yet say which runs it has."""
+        patience_s = _PATIENT_SILENCES * self._timeouts.silence_s
+        return machine not in self._listed and clock.now() < machine.joined_at + patience_s
+
     def is_shunned(self, machine: Machine) -> bool:
         """Tell whether it has lately kept a copy waiting, and then not taken it."""
         return clock.now() < self._shunned_until.get(machine, -1.0)
+
+    async def stock_of(self, run: str, machine: Machine) -> dict[str, int]:
+        """Ask for the names and sizes of the run's files on one machine. A hung disk has none."""
+        stock = await self._ask(machine, "", lambda ticket: orders.TakeStock(ticket, run))
+        if isinstance(stock, orders.Failed):
+            return {}
+        if not stock.sizes:
+            self.runs_on.get(machine, set()).discard(run)
+        return dict(stock.sizes)
 
     async def find(
         self,
@@ -73,20 +87,11 @@ class Copies:
     ) -> Holders:
         """Ask which machines have each file, by default at its right size. A hung disk has none."""
         machines = self.machines_with(run, files.values()) if among is None else list(among)
-        stocks = await asyncio.gather(
-            *(
-                self._ask(each, "", lambda ticket: orders.TakeStock(ticket, run))
-                for each in machines
-            )
-        )
+        stocks = await asyncio.gather(*(self.stock_of(run, each) for each in machines))
         holders: Holders = {file: [] for file in files}
         by_name = {file.name: file for file in files}
         for machine, stock in zip(machines, stocks, strict=True):
-            if isinstance(stock, orders.Failed):
-                continue
-            if not stock.sizes:
-                self.runs_on.get(machine, set()).discard(run)
-            for name, size_bytes in stock.sizes.items():
+            for name, size_bytes in stock.items():
                 if (file := by_name.get(name)) and (any_size or file.size_bytes == size_bytes):
                     holders[file].append(machine)
         return holders

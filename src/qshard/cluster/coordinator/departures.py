@@ -16,6 +16,7 @@ from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import RankGroup, listing
 from qshard.cluster.coordinator.ready_spares import ReadySpares
+from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.protocol import orders
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
@@ -274,6 +275,7 @@ class Departures:
             await self._handover.switch(successions, point)
             for succession in successions:
                 del self._successions[succession.leaver]
+                self._hand_files_on(succession)
                 vouching = asyncio.create_task(self._vouch(succession))
                 self._vouching[succession.leaver] = vouching
                 self._group.newcomers[succession.spare] = vouching
@@ -288,6 +290,12 @@ class Departures:
             await asyncio.wait([recording], timeout=self._timeouts.heartbeat_s)
         self._handover.resume()
         self._is_paused = False
+
+    def _hand_files_on(self, succession: Succession) -> None:
+        """Send what the ranks have saved after them, since the request may outlast the notice."""
+        job = self._job
+        if isinstance(job, RunJob) and (homes := job.context.store.homes):
+            homes.hand_on(job.run, job.entry, succession.leaver, succession.spare)
 
     async def _vouch(self, succession: Succession) -> bool:
         is_tested = succession.spare in self._job.tested_spares

@@ -373,6 +373,8 @@ class DurableJob(RunJob):
     async def _commit(self, group: RankGroup, reports: Reports, commit: Commit) -> None:
         await self._audits.defer_for_leavers(commit, group)
         began_at, safety = clock.now(), await self._secure(commit.advance)
+        if lost_on := safety.lost_on if safety else ():
+            commit, safety = self._without_lost_save(commit, lost_on), None
         now, record = clock.now(), None
         if commit.is_step:
             outcome = reports.outcome
@@ -412,20 +414,26 @@ class DurableJob(RunJob):
         if has_files_from_before_a_loss(before, self.entry):
             self.check_files_again()
             raise RestartOnOtherRanks
+        if lost_on:
+            raise RestartOnOtherRanks
+
+    def _without_lost_save(self, commit: Commit, lost_on: tuple[str, ...]) -> Commit:
+        """Keep the step and the earlier save, or else fail. No commit may name a lost file."""
+        message = f"{listing(lost_on)}: a saved file was lost before it was copied"
+        if not (advance := self.procedure.put_off_save(commit.advance)):
+            raise Failure("crash", message, lost_on)
+        self.announce("damaged", f"{message}. The state is computed and saved again")
+        return commit._replace(advance=advance)
 
     async def _secure(self, advance: Advance) -> Safety | None:
-        """Copy the files of new vectors. One that is lost already must not replace a whole one."""
+        """Copy the files of new vectors, if there are any."""
         old = {saved.state.attempt for saved in self.entry.vectors.values()}
         states = [each.state for each in (advance.vectors or {}).values()]
         if not (new := [state for state in states if state.attempt not in old]):
             return None
         await self.context.store.require_room_beside()
         files = files_of_states(*new) if self.context.store.homes else {}
-        safety = await self.secure(files, replaces=bool(old))
-        if safety.lost_on and self.procedure.loads_vectors:
-            message = f"{listing(safety.lost_on)}: a saved file was lost before it was copied"
-            raise Failure("crash", message, safety.lost_on)
-        return safety
+        return await self.secure(files, replaces=bool(old))
 
     def _known_rehearsal(self, group: RankGroup) -> KnownRehearsal | None:
         known = self._rehearsal

@@ -16,7 +16,8 @@ from qshard.cluster.coordinator.copies import Copies, Holders
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.protocol import orders
 from qshard.storage.ledger import UnavailableError
-from qshard.storage.saved_files import SavedFile, Writers
+from qshard.storage.manifest import RunEntry
+from qshard.storage.saved_files import SavedFile, Writers, receipt_of, unreported_shards
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 
@@ -60,11 +61,50 @@ class Homes:
         """Two removals at once could each count on the copy that the other takes."""
         self._files_of: Callable[[str], Writers] = lambda _: {}
         self._overdue_at = math.inf
+        self._homes: dict[Machine, None] = {}
+        """The machines that could be homes at the last look."""
+        self._handing_on: dict[asyncio.Task[None], Machine] = {}
+        self._homeless: dict[str, set[Machine]] = {}
+        """For each run, the holders of its files for which the last mending has found no home."""
 
     def is_home(self, machine: Machine) -> bool:
         stays = self._membership.deadline_of(machine) == math.inf
         is_sound = not machine.lost and machine.heartbeat.readiness != "stuck"
         return stays and is_sound and bool(machine.hello.relay)
+
+    def is_copying_from(self, machine: Machine) -> bool:
+        """Tell whether a machine is to leave, and copies of its files are yet to be tried."""
+        if self._membership.deadline_of(machine) == math.inf:
+            return False
+        is_unseen = machine in self._homes or self.copies.is_listing(machine)
+        return is_unseen or self._owes_copies(machine)
+
+    def runs_only_on(self, machine: Machine) -> tuple[str, ...]:
+        """Name the runs with a file on this machine that no machine which stays has taken."""
+        runs = () if self.is_home(machine) else self._homeless.items()
+        return tuple(sorted(run for run, holders in runs if machine in holders))
+
+    def hand_on(self, run: str, entry: RunEntry, leaver: Machine, heir: Machine) -> None:
+        """Copy the shards that a request under way has saved after the ranks that wrote them.
+
+        Their hashes come only with its answer, so `secure` reads such a copy before it counts.
+        """
+
+        async def copy() -> None:
+            if files := unreported_shards(await self.copies.stock_of(run, leaver), entry):
+                holders = {file: [leaver] for file in files}
+                machines = [heir, *filter(self.is_home, self._membership.machines.values())]
+
+                def targets(_: SavedFile, own: list[Machine], __: Machine) -> list[Machine]:
+                    return machines if own == [leaver] else []
+
+                if problem := await self._copy(run, holders, targets):
+                    log.warning("a new file of %s was not copied %s", run, problem)
+
+        self.copies.note_files(run, [leaver])
+        leaver.channel.post(orders.Stay())
+        self._handing_on[task := asyncio.create_task(copy())] = leaver
+        task.add_done_callback(self._handing_on.pop)
 
     async def secure(self, run: str, files: Writers, replaces: bool) -> Safety:
         """Copy files that ranks have just written, before the ledger names them.
@@ -77,20 +117,40 @@ class Homes:
         }
         self.copies.note_files(run, {each for own in holders.values() for each in own})
 
-        def lost_on() -> tuple[str, ...]:
-            lost = (file for file, own in holders.items() if all(each.lost for each in own))
-            return tuple(sorted({files[file] for file in lost}))
+        def lost() -> Writers:
+            gone = (file for file, own in holders.items() if all(each.lost for each in own))
+            return {file: files[file] for file in gone}
 
-        problem = await self._spread(run, files, holders, bool, not replaces, gives_up=lost_on)
-        lone = {file: own for file, own in holders.items() if len(own) < _HOMES}
-        if problem and not lost_on():
-            await self.copies.drop_damaged(run, lone)
+        def lone_files() -> Holders:
+            return {file: own for file, own in holders.items() if len(own) < _HOMES}
+
+        async def spread() -> str:
+            problem = await self._spread(run, files, holders, bool, not replaces, lost, True)
+            if problem and not lost():
+                await self.copies.drop_damaged(run, lone_files())
+            return problem
+
+        problem = await spread()
+        if lost() and (found := await self._find_handed_on(run, lost())):
+            holders |= found
+            problem = await spread()
+        lone = lone_files()
         if not problem and (others := self._crowded.keys() - {run}):
             problem = f"to the disks whose room {min(others)} needs"
         if not problem and len({*files.values()}) > 1:  # On one machine that is no news.
             problem = "to another: none that stays can take it"
         is_settled = not lone and self._are_at_home(holders)
-        return Safety(not lone, is_settled, problem if lone else "", lost_on())
+        lost_on = tuple(sorted({*lost().values()}))
+        return Safety(not lone, is_settled, problem if lone else "", lost_on)
+
+    async def _find_handed_on(self, run: str, files: Writers) -> Holders | None:
+        """Find an intact copy of every one of these files, whose writers have gone."""
+        if not all(map(receipt_of, files)):
+            return None  # Only shards are handed on.
+        holders = await self.copies.find(run, files)
+        if all(holders.values()):
+            await self.copies.drop_damaged(run, holders)
+        return holders if all(holders.values()) else None
 
     async def bring(self, run: str, files: Writers, seats: Sequence[Machine]) -> str:
         """Have each file on one of these machines, which are given for each rank.
@@ -194,23 +254,37 @@ class Homes:
         machines = self._membership.machines.values()
         return [m for m in machines if m.ends_at < math.inf and self.copies.runs_on.get(m)]
 
+    def _owes_copies(self, machine: Machine) -> bool:
+        runs = self.copies.runs_on.get(machine, set())
+        is_due = not runs.isdisjoint([*self._due, self.copies.mended_run])
+        return is_due or machine in self._handing_on.values()
+
+    @property
+    def _is_draining(self) -> bool:
+        """Tell whether a drain that is still within its notice waits for copies."""
+        membership = self._membership
+        drained = filter(None, map(membership.machines.get, membership.drained))
+        return any(
+            clock.now() < membership.deadline_of(m) and self._owes_copies(m) for m in drained
+        )
+
     @property
     def _may_mend(self) -> bool:
         """Tell whether a machine is about to go, or none is likely to be back in a moment."""
         membership, timeouts = self._membership, self._timeouts
         has_gathered = clock.now() >= membership.listening_since + timeouts.refuse_s
         is_settled = has_gathered and membership.quiet_s >= timeouts.settle_s
-        return is_settled or clock.now() >= self._overdue_at or bool(self._leavers)
+        is_overdue = clock.now() >= self._overdue_at
+        return is_settled or is_overdue or bool(self._leavers) or self._is_draining
 
     async def _keep_watching(self, is_at_work: Callable[[str], object]) -> NoReturn:
         """Note the runs on each machine that goes, and keep a node with notice for their copies."""
-        before: dict[Machine, None] = {}
         took: set[Machine] = set()
         timeouts, retry_at, runs_on = self._timeouts, 0.0, self.copies.runs_on
         while True:
             self._crowded = {run: names for run, names in self._crowded.items() if is_at_work(run)}
             homes = dict.fromkeys(filter(self.is_home, self._membership.machines.values()))
-            for machine in before.keys() - homes.keys():
+            for machine in self._homes.keys() - homes.keys():
                 self.mend_soon(runs_on.get(machine, ()))
             takers = {each for each in homes if not self.copies.is_shunned(each)}
             if takers - took or clock.now() >= retry_at:
@@ -218,10 +292,9 @@ class Homes:
                 retry_at = clock.now() + timeouts.set_aside_s
             if not self._due:
                 self._overdue_at = clock.now() + timeouts.refuse_s + timeouts.settle_s
-            for machine in self._leavers if homes else ():
-                if not runs_on[machine].isdisjoint([*self._due, self.copies.mended_run]):
-                    machine.channel.post(orders.Stay())
-            before, took = homes, takers
+            for machine in filter(self._owes_copies, self._leavers if homes else ()):
+                machine.channel.post(orders.Stay())
+            self._homes, took = homes, takers
             await asyncio.sleep(timeouts.heartbeat_s / 2)
 
     async def _keep_copying(self) -> NoReturn:
@@ -247,6 +320,10 @@ class Homes:
         holders = await self.copies.find(run, files)
         if problem := await self._spread(run, files, holders, self.is_home):
             log.warning("a file of %s was not copied %s", run, problem)
+        homeless = (own for own in holders.values() if not any(map(self.is_home, own)))
+        self._homeless[run] = {machine for own in homeless for machine in own}
+        if not self._homeless[run]:
+            del self._homeless[run]
         return self._are_at_home(holders)
 
     def _are_at_home(self, holders: Holders) -> bool:
@@ -260,6 +337,7 @@ class Homes:
         counts: Callable[[Machine], bool],
         leaves_room: bool = True,
         gives_up: Callable[[], object] = bool,
+        checks: bool = False,
     ) -> str:
         """Copy each file until two of its holders count, if possible to another of the writers.
 
@@ -276,9 +354,8 @@ class Homes:
             return (each for ring in rings for each in ring.opposite(source) if each not in own)
 
         saves = leaves_room + self._extra_saves[run]
-        return await self._copy(
-            run, holders, targets, saves * _largest_share(files), gives_up=gives_up
-        )
+        spare_bytes = saves * _largest_share(files)
+        return await self._copy(run, holders, targets, spare_bytes, checks, gives_up)
 
     async def _copy(
         self,

@@ -492,28 +492,37 @@ class RunJob(Job):
             events = await self.read(Run.events)
             if not any(event.kind == "damaged" and event.step == self.step for event in events):
                 return False
-        problems = []
+        problems, doubted, digests = [], [], self.goal.repair_only
         try:
             for saved in vectors:
-                problems += await store.check(self.run, saved.state, self.goal.repair_only)
+                if found := await store.check(self.run, saved.state, digests):
+                    problems += found
+                    doubted.append(saved.state)
         except Failure as failure:
             if not (failure.files and procedure.has_steps_left):
                 raise
             log.warning("%s goes on, since its steps load no files: %s", self.run, failure)
         for problem in problems:
             self.announce("damaged", problem)
-        states = [saved.state for saved in vectors]
-        if problems and store.homes and await store.mend(self.run, states, self.goal.repair_only):
+        if problems and store.homes and not (doubted := await self._past_mending(doubted, digests)):
             self.announce("repaired", _COPIED)
             return False
+        procedure.damaged_attempts |= {state.attempt for state in doubted}
         return bool(problems) and not (procedure.has_steps_left and self.goal.save_state == "never")
+
+    async def _past_mending(self, states: list[StoredState], digests: bool) -> list[StoredState]:
+        """Mend each of these vectors from its copies, and list those that stay damaged."""
+        store = self.context.store
+        return [state for state in states if not await store.mend(self.run, [state], digests)]
 
     async def _replace_unread_files(self) -> None:
         """Go on from the files or their copies, if these are intact. Otherwise from the start.
 
         Files that ranks have found wrong get only one more try.
         """
-        store, states = self.context.store, [each.state for each in self.entry.vectors.values()]
+        store, procedure, saved = self.context.store, self.procedure, self.entry.vectors.values()
+        known = procedure.damaged_attempts if procedure.keeps_intact_vectors else ()
+        states = [each.state for each in saved if each.state.attempt not in known]
         may_retry = states and (self._may_be_intact or not self._has_tried_copies)
         if (
             store.homes
@@ -527,7 +536,10 @@ class RunJob(Job):
             self._has_tried_copies |= not self._may_be_intact
         else:
             self.announce("damaged", f"{self._unread}. The state is computed again from the start")
-            self.procedure.files_are_damaged = True
+            if procedure.keeps_intact_vectors:
+                states = await self._past_mending(states, digests=True) or states
+            procedure.damaged_attempts |= {state.attempt for state in states}
+            procedure.files_are_damaged = True
         self._unread, self._may_be_intact = "", False
 
     async def _refuse_a_wrong_plan(self) -> None:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.assignment import Offer, room_on
 from qshard.cluster.coordinator.election import Election
+from qshard.cluster.coordinator.homes import Homes
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.rank_group import RankGroup
@@ -37,8 +38,9 @@ class Surveyor:
         election: Election,
         scheduler: Scheduler,
         ledger_news: Callable[[], tuple[dict[str, str], str]],
+        homes: Homes | None = None,
     ) -> None:
-        self._settings, self._ledger_news = settings, ledger_news
+        self._settings, self._ledger_news, self._homes = settings, ledger_news, homes
         self._membership, self._election, self._scheduler = membership, election, scheduler
         self._ledger, self.runs = ledger, RunList(ledger) if ledger else None
         self._submitted: set[str] = set()
@@ -169,6 +171,8 @@ class Surveyor:
                 drained=each.name in self._membership.drained,
                 leaving=each.ends_at < math.inf,
                 zone=each.zone,
+                copying=bool(self._homes and self._homes.is_copying_from(each)),
+                only_copies=self._homes.runs_only_on(each) if self._homes else (),
             )
             for each in self._membership.machines.values()
         )

@@ -35,6 +35,10 @@ class NodeStatus(Struct, frozen=True):
     leaving: bool = False
     """Whether it has had SIGTERM, and waits for its jobs to leave."""
     zone: str = ""
+    copying: bool = False
+    """Whether it is drained or leaving, and its saved files are still being copied to others."""
+    only_copies: tuple[str, ...] = ()
+    """The runs with a saved file on it that no machine which stays has been able to take."""
 
 
 class JobStatus(Struct, frozen=True):
