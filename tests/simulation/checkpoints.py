@@ -41,6 +41,16 @@ class StandInDisks:
         self.damaged_share = 0.0
         self._unnamed = set()
         """Checkpoints that the ledger has yet to name, and that no lost disk has held."""
+        self.doomed = {}
+        """For each run, the folders of saves that vanish from all disks once they are named."""
+
+    def lose_doomed(self, run, entry):
+        named, doomed = {state.attempt for state in entry.states}, self.doomed.get(run, set())
+        for folder in [each for each in doomed if each.name in named]:
+            doomed.remove(folder)
+            copies = (self._disk_of(node) / run / folder.name for node in self._cluster.nodes)
+            for each in folder, *copies:
+                shutil.rmtree(each, ignore_errors=True)
 
     def wipe(self, node):
         self._unnamed.clear()

@@ -326,8 +326,9 @@ class StandInJobServer(JobServerMonitor):
 
     def _saved(self, record, name):
         content, path = bytes(8 * (record.stop - record.start)), self.shard_folder / name
-        file_hash = write_file(path, content) if self._problem % 3 else bytes(16)
-        return replace(record, file=name, file_hash=file_hash.hex())
+        if not self._problem % 3:
+            self.node.cluster.disks.doomed.setdefault(self.launch.run, set()).add(path.parent)
+        return replace(record, file=name, file_hash=write_file(path, content).hex())
 
     def _report(self, rank, outcome, save_as, point):
         ownership = _ownership(self.launch.roster.placed.ranks)

@@ -141,6 +141,7 @@ def _play(world, folder, steerers, at_stage, loses_disks, in_store):
             judge.audit()
             for run, entry in judge.entries.items():
                 cluster.disks.check_checkpoint(run, entry)
+                cluster.disks.lose_doomed(run, entry)
         faults.after_write()
 
     cluster.store.after_write = after_write
