@@ -13,5 +13,6 @@ State: fixed
 Failing a training's attempt too was considered and not built. It would cost the whole step instead of a forward sweep, and a checkpoint from after the write would lead to the same lost files again.
 
 The simulation relied on the bug. In a third of its problems the stand-in ranks never wrote the files that they reported, and those runs had to end `done`. With the fix they gave up after 25 attempts. Their files are now written, and vanish from all disks once the ledger names them. The seeds and the judge are unchanged.
+The new timing also showed that `test_rare_events_break_no_promise` met lost positions only by chance: 3 in 25 seeds before, and 1 afterwards. It forced damaged ones. It now forces and counts each kind, with the same seeds and limit.
 
 **Test.** `tests/cluster/test_whole_saves.py`: `test_a_training_keeps_its_step_and_saves_again_if_a_new_file_is_lost`

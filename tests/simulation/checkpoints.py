@@ -74,6 +74,10 @@ class StandInDisks:
         paths = [
             path for peer in server.mesh.servers for path in self._paths_of(peer, saved.folder)
         ]
+        if self._cluster.world.forced == "lost position":
+            for node in self._cluster.nodes:
+                folder = self._disk_of(node) / server.launch.run / saved.folder
+                shutil.rmtree(folder, ignore_errors=True)
         if not all(path.exists() for path in paths):
             return None
         world = self._cluster.world

@@ -64,7 +64,8 @@ def test_checkpoints_and_ready_spares_break_no_promise():
     [
         (FIRST_SPOT_SEED, "PauseAt", "fault at PauseAt"),
         (FIRST_SPOT_SEED, "short notice", "expired notice"),
-        (FIRST_CHECKPOINT_SEED, "damaged position", "lost position"),
+        (FIRST_CHECKPOINT_SEED, "damaged position", "suspect position"),
+        (FIRST_CHECKPOINT_SEED, "lost position", "lost position"),
     ],
 )
 def test_rare_events_break_no_promise(first, forced, event):
