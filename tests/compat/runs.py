@@ -28,7 +28,7 @@ from tests.support.commands import qshard_json
 FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in range(1, 8)}
 REPLANNED_FILE = FOLDERS[4] / "replanned.json"
 """Each growing run's generators, energies and digests, once release 0.3.0 had replanned it.
-Where today's planner makes other steps, the `later_digests` are those of release 0.5.0."""
+Where today's planner makes other steps, the `later_digests` are its own."""
 ENVELOPE_BYTES = 40
 
 

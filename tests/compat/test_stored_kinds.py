@@ -48,7 +48,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
     FormerPlan KeptState RunEntry.former RunEntry.kept
-    Drift.most_weight PlannedEvolution.is_unbiased
+    Drift.most_weight Drift.sway PlannedEvolution.is_unbiased
     Meaning OrderEvidence RunSpec.meaning
     Audit.author Audit.plan EvolutionRecord.observed ResponseRecord.made ResponseRecord.outdated
 """

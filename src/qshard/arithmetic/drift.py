@@ -31,6 +31,8 @@ class Drift(Struct, frozen=True):
     """Angles of which some are not linear. A derivative multiplies errors by their slopes."""
     steepest: float = field(name="steepest", default=0.0)
     """The most that the sizes of their slopes by one parameter may add up to."""
+    sway: float | UnsetType = field(name="sway", default=UNSET)
+    """What the terms' total is multiplied by and added to 1 / `steepest`. Format 7 lacks it."""
     most_weight: float | UnsetType = field(name="most_weight", default=UNSET)
     """By how much a loss's weights may exceed those that it was planned for."""
 
@@ -49,18 +51,20 @@ class DriftCheck:
     def holds_at(self, points: Sequence[Floats], weight: float = 1.0) -> bool:
         if weight > (self._drift.most_weight or math.inf):
             return False
-        return not any(self._is_too_large(each) or self._is_too_steep(each) for each in points)
+        return all(map(self._holds_at, points))
 
-    def _is_too_large(self, params: Floats) -> bool:
-        excesses = np.maximum(abs(self._tape.values(params)) - self._free, 0)
-        return math.fsum((excesses * self._rates).tolist()) > self._drift.allowance
-
-    def _is_too_steep(self, params: Floats) -> bool:
+    def _holds_at(self, params: Floats) -> bool:
+        drift, excesses = self._drift, np.maximum(abs(self._tape.values(params)) - self._free, 0)
+        moved = math.fsum((excesses * self._rates).tolist())
+        if moved > drift.allowance:
+            return False
         with suppress(InputError):  # No plan has a gradient at a kink, and any has the energy.
             slopes = abs(self._curved.derivatives(params))
             sums = np.bincount(self._curved.parameter_of_entry, slopes)
-            return bool(np.any(sums > self._drift.steepest))
-        return False
+            return not sums.size or bool(
+                sums.max() * (1 / drift.steepest + moved * (drift.sway or 0)) <= 1
+            )
+        return True
 
 
 class _DriftOutline(Struct, frozen=True):

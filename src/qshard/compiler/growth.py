@@ -22,7 +22,7 @@ from qshard.compiler.placed_plan import PlacedPlan, best_of
 from qshard.compiler.pool import (
     followed_by,
 )
-from qshard.compiler.removal import Rules, rules_for
+from qshard.compiler.removal import MOST_ROUNDING, Rules, rules_for
 from qshard.compiler.rounding import with_grid
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.errors import InputError
@@ -47,6 +47,8 @@ def grown_plan(
     first = start.grown(generators[:earlier]).circuit
     added = problem.circuit.gates[len(first.gates) :]
     lowered = followed_by(lower(first, rules), added)
+    if not _continues(plan, lowered):  # Up to format 7 a plan could remove more, and keeps that.
+        lowered = followed_by(lower(first, rules._replace(most=MOST_ROUNDING)), added)
     if not (_continues(plan, lowered) and (circuit := _stored(plan, lowered))):
         raise InputError(
             "this release does not compile the run's starting circuit as its plan has it, so the "
@@ -61,6 +63,8 @@ def grown_plan(
         whole = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
         options.append(with_screening(whole, screening, plan.phases["pool"]))
     longer = best_of([PlacedPlan(option, 1) for option in options]).plan
+    if plan.drift and plan.drift.sway is UNSET:
+        longer = replace(longer, drift=plan.drift)
     assert problem.hamiltonian
     return with_grid(longer, problem.hamiltonian) if screening.rounds else longer
 

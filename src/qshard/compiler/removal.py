@@ -125,16 +125,18 @@ def with_drift(
     Its `circuit` may be made of several `circuits`, each with a budget of its own.
     """
     moved = circuit.rounding + circuit.hidden
-    drift = Drift(circuit.drift, circuits * rules.most - moved)
+    sway = 2 * rules.size / _MOST_IN_A_MEAN
+    drift = Drift(circuit.drift, circuits * rules.most - moved, sway=sway)
     steepest = min(
-        _quotient(_MOST_IN_A_MEAN / 2, rules.size * (rules.most if drift.terms else moved)),
+        _quotient(1.0, sway * moved),
         _quotient(_CLEANUP_SLACK * CLEANUP_BUDGET, rules.operator_gain * plan.cleanup),
     )
-    if not rules.strict and steepest < math.inf:
+    if not rules.strict and (drift.terms or steepest < math.inf):
         if gradient and rules.curved:
             drift = replace(drift, curved=rules.curved, steepest=steepest)
         if rules.has_weights:
-            spare = 1.0 if drift.curved else steepest / (rules.slopes if gradient else 1.0)
+            is_fixed = not (drift.terms or drift.curved)
+            spare = steepest / (rules.slopes if gradient else 1.0) if is_fixed else 1.0
             drift = replace(drift, most_weight=max(spare, 1.0))
     is_limited = drift.terms or drift.curved or drift.most_weight is not UNSET
     return replace(plan, drift=drift if is_limited else None)

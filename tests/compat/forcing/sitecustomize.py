@@ -48,3 +48,4 @@ for forced in os.environ["FORCED"].split():
         case "former-steps":  # All that planner 5 has changed in small full vectors' plans.
             patch.setattr("qshard.compiler.gates.tile_steps.with_merged", lambda _: None)
             patch.setattr("qshard.compiler.gates.tile_steps._MOST_IN_GROUP", {3: 6, 4: 14})
+            patch.setattr("qshard.compiler.removal._MOST_IN_A_MEAN", 1.0)  # It removed more, too.
