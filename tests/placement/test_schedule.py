@@ -13,7 +13,7 @@ from qshard.placement.moves import PassRange, Remap, Shuffle
 from qshard.placement.placement import place
 from qshard.placement.schedule import phases
 from qshard.placement.schedule.checking import check
-from qshard.placement.schedule.memory import Footprint, Links, Shards, lam, vectors
+from qshard.placement.schedule.memory import Footprint, LinkAccess, Shards, lam, vectors
 from qshard.placement.schedule.phases import LEAST_PIECE_BYTES, LEAST_TRANSFER_BYTES
 from qshard.placement.schedule.prices import waiting_nanoseconds
 from qshard.placement.schedule.queues import schedule
@@ -197,7 +197,7 @@ def test_ranks_that_may_pause_get_short_runs_of_passes():
 @pytest.mark.parametrize("seed", range(60))
 def test_any_tasks_on_any_buffers_keep_their_order_and_take_no_longer_than_in_turn(seed):
     rng, tasks = np.random.default_rng(seed), []
-    buffers = [PSI, LAM, COPY, Links()]
+    buffers = [PSI, LAM, COPY, LinkAccess()]
     for _ in range(12):
         first, second, third = (buffers[at] for at in rng.permutation(4)[:3])
         bits = rng.permutation(7)[: rng.integers(8)].tolist()

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from qshard.placement.schedule.cuts import Cut, cuts_of
-from qshard.placement.schedule.memory import Memory, overlap
+from qshard.placement.schedule.memory import TaskMemory, overlap
 from qshard.placement.schedule.tasks import Task
 from qshard.state.layout import mask_of, members_of
 from qshard.state.slices import Piece
@@ -62,7 +62,10 @@ def _dependencies(tasks: Sequence[Task[Any]]) -> Iterator[dict[int, bool]]:
     """Yield for each task those that it follows, each with whether it may do so slice by slice."""
     every = {own for task in tasks for own in task.footprint.reads + task.footprint.writes}
     overlapping = {one: [other for other in every if overlap(one, other)] for one in every}
-    writers, readers = defaultdict[Memory, list[int]](list), defaultdict[Memory, list[int]](list)
+    writers, readers = (
+        defaultdict[TaskMemory, list[int]](list),
+        defaultdict[TaskMemory, list[int]](list),
+    )
     for at, task in enumerate(tasks):
         reads, writes, earlier = task.footprint.reads, task.footprint.writes, dict[int, bool]()
         for own in reads + writes:

@@ -9,12 +9,12 @@ from collections.abc import Iterable, Sequence
 from functools import cache, partial
 from typing import Any, TypeAlias
 
-from qshard.placement.schedule.memory import Footprint, Memory, Shards, overlap
+from qshard.placement.schedule.memory import Footprint, Shards, TaskMemory, overlap
 from qshard.placement.schedule.tasks import ComputeSlice, Instruction, Task, Wait, WorkSchedule
 from qshard.state.layout import Layout
 from qshard.state.slices import Piece
 
-_Part: TypeAlias = tuple[int, Piece]
+_TaskPart: TypeAlias = tuple[int, Piece]
 """A task's number, and some of its doubles."""
 
 
@@ -30,7 +30,7 @@ def check(schedule: WorkSchedule[Any]) -> None:
 
 def _check_layouts(tasks: Sequence[Task[Any]]) -> None:
     """Follow the layout of each vector's shards. The first task that needs one says which it is."""
-    layouts: dict[Memory, Layout | None] = {}
+    layouts: dict[TaskMemory, Layout | None] = {}
     for task in tasks:
         own = task.footprint
         for shards in own.meets if own.layout else ():
@@ -62,7 +62,7 @@ def _check_order(tasks: Sequence[Task[Any]], instructions: Sequence[Instruction]
         if not unfinished[at]:
             del unfinished[at]
 
-    shared, travelling = cache(partial(_shared, tasks)), deque[tuple[int, _Part]]()
+    shared, travelling = cache(partial(_shared, tasks)), deque[tuple[int, _TaskPart]]()
     for instruction in instructions:
         if isinstance(instruction, Wait):
             while travelling and travelling[0][0] <= instruction.number:
@@ -84,7 +84,7 @@ def _check_order(tasks: Sequence[Task[Any]], instructions: Sequence[Instruction]
         raise ScheduleError(f"nothing waits for {tasks[travelling[0][1][0]].action}")
 
 
-def _part_of(instruction: Instruction) -> _Part:
+def _part_of(instruction: Instruction) -> _TaskPart:
     assert not isinstance(instruction, Wait)
     if isinstance(instruction, ComputeSlice):
         return instruction.task, Piece(instruction.part.fixed, (instruction.part.value,))
@@ -106,7 +106,7 @@ def _stay_apart(footprint: Footprint, pieces: Iterable[Piece]) -> bool:
     return True
 
 
-def _shared(tasks: Sequence[Task[Any]], one: int, other: int) -> list[Memory]:
+def _shared(tasks: Sequence[Task[Any]], one: int, other: int) -> list[TaskMemory]:
     """Name some memory that one of two tasks changes and the other uses, unsliced if any is."""
     first, second = tasks[one].footprint, tasks[other].footprint
     found = (

@@ -13,9 +13,9 @@ from qshard.placement.moves import (
 from qshard.placement.schedule.memory import (
     ClassSums,
     Footprint,
-    Links,
-    Memory,
+    LinkAccess,
     RoundBuffers,
+    TaskMemory,
     WholePsi,
     lam,
     psi,
@@ -30,7 +30,7 @@ def footprint_of(action: Action, phase: Phase) -> Footprint:
     match action:
         case Remap():
             moved = vectors(action.vectors, action.scope)
-            return Footprint(moved, (Links(),), moved, swaps=action.swaps)
+            return Footprint(moved, (LinkAccess(),), moved, swaps=action.swaps)
         case Shuffle():
             moved = vectors(action.vectors, action.scope)
             return Footprint(moved, (), moved, action.before, action.after)
@@ -60,9 +60,9 @@ def footprint_of_stage(action: LentRound, pair: int) -> Footprint:
             source = lam() if loan.displaces_psi else psi()
             return Footprint((buffers,), source, source, layout)
         case "take back":
-            sums: tuple[Memory, ...] = (ClassSums(),) * loan.displaces_psi
+            sums: tuple[TaskMemory, ...] = (ClassSums(),) * loan.displaces_psi
             return Footprint((buffers, *lam(), *sums), (), lam(), layout, layout)
-    return Footprint((buffers,), (Links(),))
+    return Footprint((buffers,), (LinkAccess(),))
 
 
 def _of_passes(run: PassRange, phase: Phase) -> Footprint:

@@ -8,7 +8,7 @@ from qshard.placement.moves import RoundStage, Scope
 from qshard.state.layout import Layout
 
 
-class Memory(Struct, frozen=True):
+class TaskMemory(Struct, frozen=True):
     """Anything that two tasks must not use at once if one of them writes it."""
 
     is_sliced: ClassVar[bool] = False
@@ -20,7 +20,7 @@ class Memory(Struct, frozen=True):
         return ()
 
 
-class Shards(Memory, frozen=True):
+class Shards(TaskMemory, frozen=True):
     """A rank's home group or its overflow shards, of one vector."""
 
     vector: Literal["psi", "lam"]
@@ -28,7 +28,7 @@ class Shards(Memory, frozen=True):
     is_sliced: ClassVar[bool] = True
 
 
-class RoundBuffers(Memory, frozen=True):
+class RoundBuffers(TaskMemory, frozen=True):
     """What a round is lent into, or computes its results in. Rounds use the numbers in turn."""
 
     number: int
@@ -40,7 +40,7 @@ class RoundBuffers(Memory, frozen=True):
         return psi() if self.displaces_psi else ()
 
 
-class ClassSums(Memory, frozen=True):
+class ClassSums(TaskMemory, frozen=True):
     """Where the results of a displaced psi are added up."""
 
     @property
@@ -48,18 +48,18 @@ class ClassSums(Memory, frozen=True):
         return psi()
 
 
-class Links(Memory, frozen=True):
+class LinkAccess(TaskMemory, frozen=True):
     """The right to start exchanges. Ranks number them as they start, so only one thread may.
 
     Those of the main thread read this. Direct passes write it, since they have another thread.
     """
 
 
-class WholePsi(Memory, frozen=True):
+class WholePsi(TaskMemory, frozen=True):
     """Makes psi whole again before it is next reduced, so that ranks can pause in between."""
 
 
-class Turn(Memory, frozen=True):
+class StageOrder(TaskMemory, frozen=True):
     """Makes a stage take the rounds in order."""
 
     stage: RoundStage
@@ -68,9 +68,9 @@ class Turn(Memory, frozen=True):
 class Footprint(Struct, frozen=True):
     """All memory that a task touches, and what it needs of the layout and does to it."""
 
-    writes: tuple[Memory, ...] = ()
+    writes: tuple[TaskMemory, ...] = ()
     """It may read them too. The work that is cut for an exchange is that on its first."""
-    reads: tuple[Memory, ...] = ()
+    reads: tuple[TaskMemory, ...] = ()
     meets: tuple[Shards, ...] = ()
     """The shards whose amplitudes it uses. Any others that it writes held nothing before."""
     layout: Layout | None = None
@@ -94,7 +94,7 @@ def vectors(count: int, scope: Scope = "all") -> tuple[Shards, ...]:
     return psi(scope) + lam(scope) if count > 1 else psi(scope)
 
 
-def overlap(one: Memory, other: Memory) -> bool:
+def overlap(one: TaskMemory, other: TaskMemory) -> bool:
     return one == other or one in other.lies_in or other in one.lies_in
 
 

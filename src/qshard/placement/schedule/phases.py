@@ -28,7 +28,7 @@ from qshard.placement.rates import NANOSECONDS
 from qshard.placement.schedule.checking import check
 from qshard.placement.schedule.cuts import cuts_of
 from qshard.placement.schedule.footprints import footprint_of
-from qshard.placement.schedule.memory import Footprint, Links, psi
+from qshard.placement.schedule.memory import Footprint, LinkAccess, psi
 from qshard.placement.schedule.queues import schedule
 from qshard.placement.schedule.rounds import lent_tasks
 from qshard.placement.schedule.tasks import ComputeSlice, Instruction, Task, WorkSchedule
@@ -169,7 +169,7 @@ class PhaseScheduler:
         halvings = (own.bit_count() + len(k.reached) for own, k in zip(flips, passes, strict=True))
         sent = phase.vectors * math.fsum(2 / (1 << count) for count in halvings)
         task = self._task(whole, phase, flipped, _MOST_DIRECT_DEPTH)
-        writes = *task.footprint.writes, Links()
+        writes = *task.footprint.writes, LinkAccess()
         task = replace(task, footprint=replace(task.footprint, writes=writes))
         # Two slices take turns on the link. More repay their start only if each pass sends enough.
         worthwhile = max(2, self._pieces(sent / len(run), 0))

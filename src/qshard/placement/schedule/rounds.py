@@ -11,7 +11,7 @@ from qshard.placement.lending.rounds import deal_of
 from qshard.placement.moves import Action, LentRound, PassRange, RoundStage, stages_of
 from qshard.placement.schedule.checking import check
 from qshard.placement.schedule.footprints import footprint_of_stage
-from qshard.placement.schedule.memory import Footprint, RoundBuffers, Turn
+from qshard.placement.schedule.memory import Footprint, RoundBuffers, StageOrder
 from qshard.placement.schedule.queues import schedule
 from qshard.placement.schedule.tasks import Task, WorkSchedule
 from qshard.placement.streaming import Results
@@ -30,11 +30,13 @@ def in_rounds(rounds: int, buffers: int, results: Results) -> WorkSchedule[tuple
         lent = RoundBuffers(number % buffers, "amplitudes" if is_apart else "both")
         found = RoundBuffers(number % buffers, "results") if is_apart else lent
         stages: list[Task[tuple[RoundStage, int]]] = [
-            Task(("lend", number), Footprint((lent, Turn("lend")))),
+            Task(("lend", number), Footprint((lent, StageOrder("lend")))),
             Task(("send", number), Footprint((lent,)), link_nanoseconds=2 - returns),
-            Task(("compute", number), Footprint((lent, found, Turn("compute"))), nanoseconds=2),
+            Task(
+                ("compute", number), Footprint((lent, found, StageOrder("compute"))), nanoseconds=2
+            ),
             Task(("return", number), Footprint((found,)), link_nanoseconds=1),
-            Task(("take back", number), Footprint((found, Turn("take back")))),
+            Task(("take back", number), Footprint((found, StageOrder("take back")))),
         ]
         tasks += stages if returns else stages[:3]
     check(ordered := schedule(tasks))
