@@ -50,3 +50,9 @@ None of these is built.
 | H's true half width for its size | Under a factor of 3 for water |
 | Charge a rotation by half its angle | A factor of 2 outside rebuilding, which already does so |
 | The measured spread of the state | It bounds the energy's error, about ten times tighter. A derivative needs the spread at shifted angles, which no step has |
+
+## What the first version got wrong
+
+- A plan with `drift` took its whole budget for spent, so it allowed no slope beyond the planned one. Ordinary parameters of random circuits were then refused, in about 25 tests. The check now multiplies the slopes by what the drift really is at those parameters.
+- A growing run lowers its start again in each round. One of an earlier format may have removed more than today's budget, and so asked for `--replan`. It now lowers its start as its plan has it, and keeps that plan's `drift`.
+- Four stored runs get other last digits after `--replan`, since less is removed from their starts, and their digests were pinned anew. With the former budget and steps forced, two of them still have the bits of release 0.3.0, which shows that to be the only cause.
