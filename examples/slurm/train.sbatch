@@ -152,10 +152,11 @@ if [[ -e $home/job-$job.submitted ]]; then
         --run=*) run=${1#*=} ;;
         esac
         case ${1%%=*} in
-        --steps | --save-state | --min-ranks | --priority | --threads | --transport | --storage | --layout)
+        --steps | --save-state | --min-ranks | --priority | --threads | --transport | --storage | --layout | \
+            --rounding | --spare-memory-gib)
             [[ $1 == *=* ]] || shift
             ;;
-        --replan) ;;
+        --replan | --from-audit) ;;
         *) command+=("$1") ;;
         esac
         shift

@@ -1,13 +1,13 @@
-# A SLURM job with `resume --from-audit` dies at its first requeue
+# A SLURM job with `resume --from-audit` died at its first requeue
 
-State: open
+State: fixed
 
 **Found by** independent testing of the operator's tools, by a model.
 
 **How it showed.** The requeued job exited with "has not failed, so no step is in doubt".
 
-**Cause.** `train.sbatch` drops the options that must take effect only once, and its list lacked this one.
+**Cause.** `train.sbatch` drops the options that have already taken effect, and its list lacked this one.
 
-**Fix.** None was tried yet. Add it to that list.
+**Fix.** It is dropped too. So are `--rounding` and `--spare-memory-gib`, which a requeue would have set back after `resume` had changed them.
 
-**Test.** `tests/open/test_life.py::test_a_requeued_batch_job_does_not_go_back_again` is expected to fail.
+**Test.** `tests/examples/test_slurm_script.py::test_a_restart_does_not_give_again_what_has_taken_effect`.

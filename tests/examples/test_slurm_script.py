@@ -144,3 +144,11 @@ def test_the_runs_and_amplitudes_of_an_earlier_release_become_the_store(start, t
     assert (home / "ledger/shards/a").samefile(home / "shards/a")
     assert (home / "cluster.toml").samefile(home / "jobs.toml")
     assert start(1).wait() == 7 and "cluster init" not in calls_in(tmp_path)
+
+
+@pytest.mark.parametrize("option", ["--from-audit", "--rounding none", "--spare-memory-gib=2"])
+def test_a_restart_does_not_give_again_what_has_taken_effect(start, tmp_path, monkeypatch, option):
+    monkeypatch.setitem(globals(), "COMMAND", f"resume a {option}")
+    for restarts, queue, sent in (0, "", COMMAND), (1, '"a"', "resume a"):
+        assert start(restarts, queue).wait() == 0
+        assert f"qshard {sent} --cluster" in calls_in(tmp_path)

@@ -10,7 +10,6 @@ import pytest
 import qshard
 from qshard.cluster.protocol.options import Options
 from qshard.rank.requests import Prepare
-from tests.examples import test_slurm_script as script
 from tests.examples.test_slurm_script import start  # noqa: F401
 from tests.open.marks import expect, expect_no_error, open_bug
 from tests.open.scenes import small_scene, submit
@@ -183,11 +182,3 @@ def test_a_batch_job_takes_a_cluster_file_that_an_editor_has_replaced(start, tmp
     (draft := file.with_name("draft")).write_text(file.read_text() + "# edited\n")
     draft.replace(file)
     expect(start(1, '"a"').wait() == 7)
-
-
-@open_bug("operator-slurm-requeue-repeats-from-audit")
-def test_a_requeued_batch_job_does_not_go_back_again(start, tmp_path, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(script, "COMMAND", "resume a --from-audit")
-    assert start(0).wait() == start(1, '"a"').wait() == 0
-    assert "qshard resume a " in script.calls_in(tmp_path)
-    expect("--from-audit" not in script.calls_in(tmp_path))
