@@ -1,8 +1,9 @@
-"""Open bugs of clusters that live in a store."""
+"""Open bugs of stores, and of the clusters that live in them."""
 
 import signal
 from contextlib import closing, suppress
 
+import numpy as np
 import pytest
 
 import qshard
@@ -17,6 +18,7 @@ from tests.simulation.users import User
 from tests.simulation.world import World
 from tests.support.clusters import StoreCluster
 from tests.support.etcd import eventually
+from tests.support.losses import HUBBARD
 
 
 def cut_between(monkeypatch, side):
@@ -72,3 +74,15 @@ def test_down_reaches_a_node_that_was_stalled_or_says_that_it_did_not(tmp_path, 
             if outcome == "ended":
                 del cluster.nodes[stalled]
             expect(outcome == "ended", "it leads a cluster that is down")
+
+
+@open_bug("spectrum-with-a-lost-page-is-refused")
+def test_a_lost_page_leaves_a_spectrum_its_other_operators(tmp_path, cluster):
+    (ground,) = qshard.exact(HUBBARD, run=tmp_path / "ground", cluster=cluster)
+    where = {"run": tmp_path / "s", "save_state": "never", "cluster": cluster}
+    qshard.structure_factor(ground, np.linspace(1, 3, 70), steps=2, **where)
+    for page in where["run"].rglob("answers-00000000*"):
+        page.write_bytes(b"")
+    with pytest.raises(qshard.QshardError, match=r"lost|damaged") as raised:
+        qshard.read_spectrum(where["run"], cluster=cluster)
+    expect(getattr(raised.value, "result", None), raised.value)

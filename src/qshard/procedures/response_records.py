@@ -53,8 +53,10 @@ class ResponseSettings(Struct, frozen=True, eq=False, kw_only=True):
 
     def held_for(self, number: int) -> list[int]:
         """List the starts whose overlaps with the vectors of this one's recurrence are measured."""
+        if not self.columns:
+            return []
         own = [k for k, each in enumerate(self.starts) if each.part == self.starts[number].part]
-        return own if self.columns and len(own) > 1 else []
+        return own if len(own) > 1 else []
 
     def total_steps(self, applications: int) -> int:
         """Count the run's steps until each recurrence has so many applications."""
@@ -102,7 +104,8 @@ class ResponseRecord(Struct, frozen=True):
     def of(cls, entry: RunEntry) -> "ResponseRecord":
         plan = entry.spec.plan
         old = codec.decode(entry.data, cls) if entry.data else cls(plan, plan)
-        saved = {k: link for k, link in old.saved.items() if end_name(k, PSI) in entry.vectors}
+        vectors = entry.vectors  # Each read copies them.
+        saved = {k: link for k, link in old.saved.items() if end_name(k, PSI) in vectors}
         anew = cls(plan, plan, images=old.images, latest=old.latest, outdated=(*old.latest,))
         same = old if old.plan == plan else anew
         return replace(same, saved=saved)  # A new plan takes the vectors away.
