@@ -37,6 +37,8 @@ class Faults:
         cluster.write = self._write
         if self._kinds:
             self._plan_next()
+        if world.forced == "crashing machine":
+            self._keep_crashing(cluster.nodes[-1])
 
     def meddle_with_reply(self, call):
         """In the client's thread. It may be slow to ask again, while others act on the run."""
@@ -77,6 +79,13 @@ class Faults:
         self.past.append((kind, detail))
         self._world.counts[kind] += 1
         self._world.note(f"FAULT: {kind} {detail}")
+
+    def _keep_crashing(self, node):
+        if self._world.now < self._calm_at:
+            if node not in self._busy and any(each.launch for each in node.servers):
+                self._count("kill rank", node.host.name)
+                self._kill_rank(node)
+            self._process.call_later(0.5, self._keep_crashing, node)
 
     def _plan_next(self):
         self._process.call_later(self._rng.expovariate(1 / self._gap_s), self._strike)

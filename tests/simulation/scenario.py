@@ -81,8 +81,8 @@ class _Listener(logging.Handler):
 def simulate(seed, forced=""):
     """Play a seed. Each chance for the `forced` fault is taken.
 
-    That is a blow at the order of this name, a "damaged position", a "lost position", or a
-    "short notice".
+    That is a blow at the order of this name, a "damaged position", a "lost position", a
+    "short notice" or a "crashing machine".
     """
     world = World(seed, forced)
     with (

@@ -62,6 +62,7 @@ def test_checkpoints_and_ready_spares_break_no_promise():
 @pytest.mark.parametrize(
     ("first", "forced", "event"),
     [
+        (0, "crashing machine", "quarantine"),
         (FIRST_SPOT_SEED, "PauseAt", "fault at PauseAt"),
         (FIRST_SPOT_SEED, "short notice", "expired notice"),
         (FIRST_CHECKPOINT_SEED, "damaged position", "suspect position"),
@@ -85,7 +86,7 @@ def test_changes_that_meet_handovers_and_checkpoints_break_no_promise():
 
 def test_the_seeds_reach_what_they_are_meant_to():
     wanted = {
-        *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),
+        *("adoption", "loan", "displacement", "refusal", "growth", "deletion"),
         *("kill leader", "pause leader", "writer frozen", "cut power", "cut off machine"),
         *("lost reply", "write unanswered", "write late", "write repeated", "evaluation"),
     }
