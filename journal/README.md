@@ -145,6 +145,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
 | | [store.md](store.md) | A cluster that lives in one folder or bucket, and outlives its machines |
+| | [store-identity.md](store-identity.md) | Telling a store from its copies, and from its own past |
 | | [founding-permit.md](founding-permit.md) | Telling a new cluster from one whose disks were emptied |
 | | [zones.md](zones.md) | Keeping a job and its busiest exchanges inside a zone |
 | | [naming-the-machine.md](naming-the-machine.md) | Finding the machine that damages a state |

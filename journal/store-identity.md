@@ -23,3 +23,14 @@ A tally with each commit would make three writes of two. Only reported steps nee
 Reading a name or a run costs one more request.
 
 The label is read at the same moment, and not with each renewal of the lease, which would add a fifth request a second to an idle cluster.
+
+## What a witness costs `open_run`
+
+Each answer now waits for a high-water mark and for the nodes to sync it. The median of 50 answers on 8 qubits, with one node and a folder store, was taken in turn on a machine with ten times more work than cores:
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| 0.5.0 | 42 ms | 32 ms | 36 ms |
+| With the mark | 81 ms | 97 ms | 75 ms |
+
+Other changes since 0.5.0 are in these figures too. A bucket was not timed.

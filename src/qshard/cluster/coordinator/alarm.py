@@ -155,7 +155,8 @@ class Alarm:
     async def catch_up(self, fact: object = None, is_in_haste: bool = False) -> bool:
         """Wait until `testimony` covers all that is committed now. False if that takes long.
 
-        The time for which checks have been failing counts as waited.
+        The time for which checks have been failing counts as waited. A caller that `is_in_haste`
+        waits less, and not at all while they fail.
 
         If it need cover only one `fact`, and has done so before, the ledger is merely checked.
         """
@@ -163,7 +164,8 @@ class Alarm:
         self._has_news |= is_news
         self._is_wanted.set()
         timeout_s = max(self._timeouts.lease_s, self._timeouts.ledger_s)
-        timeout_s = min(timeout_s, self._timeouts.lease_s / 2) if is_in_haste else timeout_s
+        if is_in_haste:
+            timeout_s = 0.0 if self.complaint else min(timeout_s, self._timeouts.silence_s) / 2
         failing_s = max(0.0, clock.now() - self._failing_since)
         is_covered = await clock.wait_for(self._next_check, max(0.0, timeout_s - failing_s))
         if is_covered and is_news and fact is not None:
