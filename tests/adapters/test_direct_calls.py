@@ -54,6 +54,14 @@ def test_a_rough_solution_is_for_the_electrons_that_are_asked_for(kind, cluster)
     assert solver.approx_kernel(*ring(), SITES, (2, 1))[0] == pytest.approx(wanted, abs=1e-6)
 
 
+def test_a_rough_solution_does_not_follow_a_start_of_another_sz():
+    solver = FciSolver()
+    triplet = solver.kernel(*ring(), SITES, (2, 0))[1]
+    wanted = solver.kernel(*ring(), SITES, (1, 1))[0]
+    found = solver.approx_kernel(*ring(), SITES, (1, 1), ci0=triplet)[0]
+    assert found == pytest.approx(wanted, abs=1e-6)
+
+
 @pytest.mark.parametrize("kind", [int, np.float32, complex])
 def test_the_repulsion_may_have_any_type_of_number(kind):
     one, two = ring()
@@ -101,3 +109,29 @@ def test_a_job_that_waits_holds_up_no_other(monkeypatch, cluster):
         finally:
             may_go.set()
         assert first.result() == 1
+
+
+def test_few_of_many_jobs_ask_at_once_and_another_priority_passes_them(monkeypatch, cluster):
+    arrived, may_go, request = threading.Semaphore(0), threading.Event(), Session.request
+    waiting = []
+
+    def ordinary_ones_wait(session, asked):
+        if not session._options.priority:
+            waiting.append(asked)
+            arrived.release()
+            may_go.wait()
+        return request(session, asked)
+
+    def job(priority):
+        estimator = Estimator(cluster=cluster, priority=priority)
+        return estimator.run([(QuantumCircuit(1), SparsePauliOp("Z"))])
+
+    monkeypatch.setattr(Session, "request", ordinary_ones_wait)
+    jobs = [job(0) for _ in range(40)]
+    try:
+        assert all(arrived.acquire(timeout=300) for _ in range(4))
+        assert job(1).result()[0].data.evs == 1
+        assert len(waiting) == 4
+    finally:
+        may_go.set()
+    assert [each.result()[0].data.evs for each in jobs] == [1] * 40

@@ -10,9 +10,11 @@ import threading
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TypeAlias, cast
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from qshard import codec
 from qshard.api.connection import Connection, Resources, options_of
 from qshard.arrays import Complexes, Floats, Ints
 from qshard.errors import InputError
@@ -29,17 +31,22 @@ Draw: TypeAlias = tuple[Floats, int]
 _LONGEST_SERIES = 128
 _SERIES_NUMBERS = 1 << 21
 """The amplitudes, shots and gates of all its requests. This bounds a retry, and the reply."""
+_MOST_AT_ONCE = 4
+"""Requests with one cluster and equal options. Each takes a descriptor, and ranks of its own."""
 
 _lock = threading.Lock()
 """Guards the connections. No request holds it, since one may wait in a queue for weeks."""
 _connections: dict[tuple[Path | None, bytes], Connection] = {}
 """By the cluster file's place and content."""
+_turns: WeakKeyDictionary[Connection, dict[bytes, threading.Semaphore]] = WeakKeyDictionary()
+"""By the options, so that a request waits only for those that the cluster would treat alike."""
 
 
 def _renew_lock() -> None:
-    """Another thread may have held it when the process forked."""
+    """Another thread may have held it, or a turn, when the process forked."""
     global _lock
     _lock = threading.Lock()
+    _turns.clear()
 
 
 os.register_at_fork(after_in_child=_renew_lock)
@@ -130,8 +137,12 @@ class AdapterBackend:
             part = tuple(requests[first : first + together])
             with _lock:
                 connection = self._connection()
-            session = connection.session(problem, self._options)
-            outcome = session.request(RequestSeries(part) if part[1:] else part[0]).outcome
+                turn = _turns.setdefault(connection, {}).setdefault(
+                    codec.encode(self._options), threading.Semaphore(_MOST_AT_ONCE)
+                )
+            with turn:
+                session = connection.session(problem, self._options)
+                outcome = session.request(RequestSeries(part) if part[1:] else part[0]).outcome
             yield from outcome.parts or [outcome]
 
     def _connection(self) -> Connection:

@@ -171,12 +171,9 @@ class FciSolver(DensitySolver):
         is_same = sector == self._sector_of(molecule) and str(wishes.wfnsym) in (wfnsym, "None")
         if is_same and self._last_exact:
             return self._exact_answer(_like(self._last_exact, molecule), wishes.nroots, nelec, True)
-        old = earlier and (
-            earlier.molecule.orbitals,
-            sum(earlier.molecule.electrons),
-            earlier.count,
-        )
-        is_alike = is_same and old == (norb, sum(molecule.electrons), wishes.nroots)
+        old = earlier and (earlier.molecule.orbitals, earlier.molecule.electrons, earlier.count)
+        latest = self._last and self._last.molecule.electrons  # Its Sz may have been raised.
+        is_alike = is_same and old == (norb, latest, wishes.nroots)
         if not (earlier and is_alike and len(earlier.params)):
             # PySCF's classes for several states override `kernel`, and expect this one's answer.
             return FciSolver.kernel(self, h1e, eri, norb, nelec, ci0, ecore=ecore, **keywords)
