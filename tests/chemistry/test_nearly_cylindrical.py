@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from pyscf import fci
+from pyscf import fci, gto, scf
 
 import qshard
 from qshard.api import yardsticks
+from qshard.chemistry import reference_energy
 from qshard.chemistry.axial import is_nearly_cylindrical
 from qshard.chemistry.fci import target_energies
 
@@ -73,3 +74,9 @@ def test_a_slight_asymmetry_that_mixes_close_levels_moves_no_energy(tmp_path):
     assert abs(spectrum(uneven) - target_energies(uneven, 1)).min() < 1e-11
     found = qshard.exact(uneven, run=tmp_path / "run").energies
     assert abs(spectrum(uneven) - found).min() < 1e-11
+
+
+def test_a_geometry_that_is_barely_bent_is_loaded():
+    atoms = "H 0 0 -1.3; Be 0.002 0 0; H 0 0 1.3"
+    wanted = scf.RHF(gto.M(atom=atoms, verbose=0)).run(conv_tol=1e-12).e_tot
+    assert reference_energy(qshard.load_molecule(atoms)) == pytest.approx(wanted, abs=1e-9)

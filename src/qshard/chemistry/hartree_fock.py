@@ -167,14 +167,16 @@ def overlap_error(mean_field: Any, orbitals: Any = None) -> float:
 
 
 def _symmetric_copies(pyscf: Any, system: Any) -> Iterator[Any]:
-    try:
+    try:  # A nearly linear geometry may pass for linear, and yet lack the subgroup.
         full = system.copy().build(symmetry=True)
+        subgroup = _ABELIAN_SUBGROUP.get(full.groupname)
+        abelian = subgroup and system.copy().build(symmetry=True, symmetry_subgroup=subgroup)
     except (pyscf.lib.exceptions.PointGroupSymmetryError, AssertionError):
         return
     if full.groupname != "C1":
         yield full
-    if subgroup := _ABELIAN_SUBGROUP.get(full.groupname):
-        yield system.copy().build(symmetry=True, symmetry_subgroup=subgroup)
+    if abelian:
+        yield abelian
 
 
 def _diis(mean_field: Any) -> Any:
