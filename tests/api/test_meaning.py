@@ -218,6 +218,36 @@ def test_a_smaller_model_acts_on_the_first_sites_in_either_order(cluster, tmp_pa
     assert_allclose(*found, rtol=0, atol=1e-9)
 
 
+def test_a_larger_model_takes_the_ancillas_for_further_sites(cluster, tmp_path):
+    own, found = {"cluster": cluster}, []
+    trained(PAIR, "interleaved", ancillas=2, run=(start := tmp_path / "start"), **own)
+    circuit, params = qshard.trained_circuit(start, **own)
+    bare = circuit.with_spin_order(None), params.copy()
+    for name, state in ("run", start), ("bare", bare):
+        qshard.evolve(state, CHAIN, [1.0], run=(run := tmp_path / name), **own)
+        green = qshard.greens_function(state, [2], hamiltonian=CHAIN, steps=9, **own)
+        matrix = qshard.ci_matrix(run=run, electrons=(1, 1), **own)
+        found.append(np.append(matrix, green.at(Z)))
+    assert found[0].shape == (10,)
+    assert_allclose(*found, rtol=0, atol=1e-10)
+    found = qshard.analyze(circuit, CHAIN, params, density_matrices=True, **own)
+    assert found.one_rdm.shape == (3, 3)
+
+
+def test_a_circuit_that_is_used_again_takes_the_order_of_its_new_terms(cluster, tmp_path):
+    trained_on_spins(jordan_wigner(CHAIN, "interleaved"), run=tmp_path / "r", cluster=cluster)
+    circuit, params = qshard.trained_circuit(tmp_path / "r", cluster=cluster)
+    for terms, order in (FIELD, "interleaved"), (jordan_wigner(CHAIN, "blocked"), "blocked"):
+        assert qshard.analyze(circuit, terms, params, cluster=cluster).sector.spin_order == order
+
+
+def test_a_start_does_not_hide_that_free_electrons_hop_in_blocked_order(cluster, tmp_path):
+    start, free = CircuitBuilder(6).x(0).x(1).build(), qshard.hubbard(3, u=0.0)
+    qshard.evolve(start, jordan_wigner(free, "blocked"), [1], run=tmp_path / "r", cluster=cluster)
+    with pytest.raises(InputError, match="seems to be in blocked"):
+        qshard.analyze(run=tmp_path / "r", cluster=cluster)
+
+
 def test_a_hamiltonian_cannot_turn_spins_into_electrons(original, cluster):
     for name, other in ("spins", CHAIN), ("lattice", qshard.heisenberg(6)):
         with pytest.raises(InputError, match="the state is one of"):

@@ -27,7 +27,7 @@ from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.foreign import from_fermionic, is_fermionic
 from qshard.chemistry.hamiltonian_parts import repulsion_of
 from qshard.chemistry.mapping import on_more_orbitals
-from qshard.chemistry.spin_terms import order_of_molecular_terms
+from qshard.chemistry.spin_terms import order_of_interaction, order_of_molecular_terms, spin_changes
 from qshard.errors import InputError
 from qshard.formats.params import parameter_values
 from qshard.formats.qasm.cirq_numbers import (
@@ -185,10 +185,21 @@ def load_problem(
 def _meaning_under(
     circuit: Circuit, hamiltonian: PauliSum | Molecule, stated: SpinOrder | None
 ) -> Meaning:
-    """Add a stated order. Gates suit any orbitals, so a molecule says which they act on now."""
+    """Add a stated order. Gates suit any orbitals, so a molecule says which they act on now.
+
+    In interleaved order it may take ancillas for further ones.
+    """
     meaning = circuit.meaning
     if stated:
         meaning = replace(meaning.in_order(stated), kind="electrons")
+    if isinstance(hamiltonian, Molecule):
+        if meaning.sites and meaning.spin_order != "blocked":
+            meaning = replace(meaning, sites=max(meaning.sites, hamiltonian.orbitals))
+    elif earlier := meaning.evidence and meaning.evidence.interaction:
+        sites = circuit.qubits // 2
+        shown = order_of_interaction(hamiltonian, sites, spin_changes(hamiltonian, sites))
+        if shown not in (None, earlier):
+            return Meaning()  # All of it was read from terms that the circuit has left behind.
     is_summed = meaning.orbitals in ("restricted", "shared")
     if isinstance(hamiltonian, Molecule) or (is_summed and len(repulsion_of(hamiltonian).x)):
         return replace(meaning, orbitals=None, are_orbitals_stated=False)

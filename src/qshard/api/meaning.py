@@ -104,5 +104,5 @@ def with_meaning_of(problem: Problem, start: StateSource | None) -> Problem:
         found = replace(found, kind=kind, spin_order=own.spin_order, evidence=None)
     if not found.orbitals:
         found = replace(found, orbitals=own.orbitals, are_orbitals_stated=own.are_orbitals_stated)
-    found = replace(found, sites=found.sites or own.sites)
+    found = replace(found, sites=max(found.sites, own.sites))
     return replace(problem, circuit=problem.circuit.with_meaning(found))

@@ -154,7 +154,8 @@ def evidence_of(
         found = OrderEvidence(proved, _only_kept(changes), is_spin_model=has_spins)
         may_be_electrons = not proved and (bool(electrons) or not all(changes.values()))
     if inherited and not found.interaction:
-        return replace(inherited, is_spin_model=inherited.is_spin_model or found.is_spin_model)
+        has_spins = inherited.is_spin_model or found.is_spin_model
+        return replace(inherited, kept=inherited.kept or found.kept, is_spin_model=has_spins)
     if not source.stored:  # Its circuit is only a stand-in.
         found = replace(found, gates=order_of_gates(circuit, electrons, may_be_electrons))
     return None if found == OrderEvidence() else found
