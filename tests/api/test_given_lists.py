@@ -66,3 +66,18 @@ def test_an_operator_of_cirq_does_not_act_on_a_named_qubit(cluster, tmp_path):
         else:
             with pytest.raises(InputError, match="that number is flag"):
                 qshard.evaluate(circuit, operator, cluster=cluster)
+
+
+def test_an_operator_of_cirq_does_not_act_on_a_named_qubit_of_a_state(cluster, tmp_path):
+    head = 'OPENQASM 2.0;\ninclude "qelib1.inc";\n// Qubits: [q(0), flag]\nqreg q[2];\n'
+    (circuit := tmp_path / "c.qasm").write_text(head + "x q[1];\n")
+    (operator := tmp_path / "h.txt").write_text("0.500*Z(q(1))\n")
+    state, field = (circuit, None), qshard.PauliSum.from_terms([(1.0, "Z0")])
+    for call in (
+        lambda **x: qshard.evolve(state, operator, [0], **x),
+        lambda **x: qshard.evolve(state, field, [0], {"z": operator}, **x),
+        lambda **x: qshard.spectrum(state, operator, hamiltonian=field, steps=1, **x),
+        lambda **x: qshard.transition(state, state, operators=iter([operator]), **x),
+    ):
+        with pytest.raises(InputError, match="that number is flag"):
+            call(cluster=cluster)

@@ -23,6 +23,7 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
+    check_named_qubits,
     load_point,
 )
 from qshard.api.losses import span_of_stored
@@ -170,6 +171,7 @@ def evolution_problem(
 ) -> tuple[Problem, TargetState]:
     """Make the problem of an evolution, and its start as the ranks are told of it."""
     (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
+    check_named_qubits(state, hamiltonian, *observables)
     operator = PauliSum.from_terms([]) if hamiltonian is None and step is not None else hamiltonian
     problem = with_meaning_of(problem_on(source, operator, observables, spin_order), source)
     span = span_of_stored(source) if source.stored else None

@@ -73,10 +73,16 @@ def load_circuit_for(source: CircuitLike, *operators: OperatorLike | None) -> Ci
         if isinstance(source, Circuit) or not (given and all(map(_is_from_cirq, given))):
             raise
         return formats.read_circuit(source, cirq_numbers=True)
-    if names := _is_file(source) and named_qubits(read_bytes(cast(FilePath, source))):
-        for each in filter(_is_file, given):
-            require_unnamed(names, read_bytes(cast(FilePath, each)), str(source))
+    check_named_qubits(source, *given)
     return circuit
+
+
+def check_named_qubits(source: object, *operators: OperatorLike | None) -> None:
+    """Refuse Cirq's numbers where its export has named qubits. A `source` may have parameters."""
+    source = source[0] if isinstance(source, tuple) else source
+    if names := _is_file(source) and named_qubits(read_bytes(cast(FilePath, source))):
+        for each in filter(_is_file, operators):
+            require_unnamed(names, read_bytes(cast(FilePath, each)), str(source))
 
 
 def _is_file(source: object) -> bool:

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 
 from qshard import codec
 from qshard.api.connection import Connection, Resources, run_name, started
-from qshard.api.inputs import OperatorLike
+from qshard.api.inputs import OperatorLike, check_named_qubits
 from qshard.api.losses import span_of_stored
 from qshard.api.meaning import meaning_of, sites_of, with_meaning_of
 from qshard.api.named_states import StateLike, load_states, problem_on
@@ -243,6 +243,7 @@ def respond(
     with started(resources, detach) as (connection, options):
         client = connection.client
         (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
+        check_named_qubits(state, hamiltonian, *operators)
         problem = problem_on(source, hamiltonian, operators, given.get("spin_order"))
         questions, problem = ask(problem, source), replace(problem, observables=())
         start = TargetState(np.array(source.params), None, source.stored)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.api.connection import Resources, started
-from qshard.api.inputs import OperatorLike, read_operator
+from qshard.api.inputs import OperatorLike, check_named_qubits, read_operator
 from qshard.api.meaning import meaning_of, orbitals_kind, sites_of
 from qshard.api.named_states import StateLike, check_alike, load_states, operator_on
 from qshard.api.notes import ChemistryNotes
@@ -63,7 +63,9 @@ def transition(
     """
     with started(resources) as (connection, options):
         left, right = load_states(connection, options, bra, ket)
-        contents = [*map(read_operator, operators)]
+        contents = [*map(read_operator, operators := [*operators])]
+        for state in bra, ket:
+            check_named_qubits(state, *operators)
         is_plain = not (contents or density_matrices or spin_order)
         if is_plain and (across := across_orbitals(connection, options, left, right)):
             return Transition(across[0], np.zeros(0), across[1])
