@@ -21,9 +21,11 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [parities-of-full-vectors.md](parities-of-full-vectors.md) | Leaving out a qubit for each parity |
 | | [stored-runs.md](stored-runs.md) | Pinning what a release stored |
 | | [spin-order.md](spin-order.md) | How circuits, parameters and operators show their spin order |
+| | [meaning.md](meaning.md) | What a state means, found once and inherited |
 | | [planning-growth.md](planning-growth.md) | Planning time and memory that grow linearly |
 | | [planner-cliffs.md](planner-cliffs.md) | Plans that stay cheap on more ranks, and are quick to find |
 | | [one-planner.md](one-planner.md) | One planner, frozen rates and pinned plans |
+| | [error-budget.md](error-budget.md) | One proven budget for all that the compiler removes |
 | | [pass-table.md](pass-table.md) | One home for each kind of pass |
 | | [outdated-passes.md](outdated-passes.md) | Which passes were retired, and why three others stay |
 | | [words.md](words.md) | One word for each meaning in the source |
@@ -145,6 +147,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
 | | [store.md](store.md) | A cluster that lives in one folder or bucket, and outlives its machines |
+| | [store-failures.md](store-failures.md) | Telling an outage of storage from damage |
 | | [store-identity.md](store-identity.md) | Telling a store from its copies, and from its own past |
 | | [founding-permit.md](founding-permit.md) | Telling a new cluster from one whose disks were emptied |
 | | [zones.md](zones.md) | Keeping a job and its busiest exchanges inside a zone |
@@ -163,6 +166,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [slow-machines.md](slow-machines.md) | Finding a slow machine, and when to leave it out |
 | | [damage-checks.md](damage-checks.md) | Damage in memory |
 | | [repeating-work.md](repeating-work.md) | Audits, which find a machine with a lasting defect |
+| | [audit-debts.md](audit-debts.md) | Who owns a run's owed audits and doubts |
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
 | | [evolution.md](evolution.md) | Evolution in time, and circuits that start from a stored state |
 | | [states-that-runs-read.md](states-that-runs-read.md) | Who keeps a state that another run reads, and what a new plan sets aside |

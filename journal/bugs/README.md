@@ -1,17 +1,51 @@
 # Bugs
 
-One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are under
-[Known issues](../../docs/reference/known-issues.md).
+One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are in the
+[README](../../README.md#known-issues) and under [Known issues](../../docs/reference/known-issues.md).
 
 ## Open
 
-- [A simulation's last audit accused a sound machine](simulation-audit-accuses-a-sound-machine.md)
+- [Bare parameters of a blocked run are read as interleaved (K215)](K215-blocked-circuit-read-interleaved.md)
+- [Training converges at a saddle if another angle had a slope (K228)](K228-saddle-beside-a-slope.md)
+- [Imaginary time stops a sound evolution (K238)](K238-imaginary-time-stops-early.md)
+- [The test for a saddle of orbitals holds the client for minutes (K239)](K239-saddle-test-holds-the-client.md)
+- [A growing run of an earlier planner cannot go on with its bits (K252)](K252-old-runs-need-replan.md)
+- [A transpiled circuit loses a sector that earlier releases kept (K253)](K253-transpiled-circuit-loses-sector.md)
+- [A program of `open_run` is not replayed on another processor (K255)](K255-replay-refused-on-another-blas.md)
 - [`convert` keeps an angle that a device's rewriting drops](adapters-convert-keeps-dropped-angles.md)
+- [An evolution without a `run` outlives its program](clients-killed-program-leaves-its-unnamed-run.md)
+- [`open_run` plans anew for the ranks that it has at that moment](clients-open-run-replans-for-the-present-ranks.md)
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
+- [`metric` loses digits for deep circuits with shared parameters](core-metric-shared-parameters-lose-digits.md)
+- [A job that cannot fit holds the queue while nodes come and go](jobs-too-large-job-blocks-queue-under-churn.md)
+- [L-BFGS never ends if its tolerance lies below the grid's noise](lbfgs-never-ends-on-the-grid.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
+- [A save to a bucket exceeds the memory that admitted a job](limits-bucket-save-kills-admitted-ranks.md)
+- [A rank's memory grows between two times of an evolution](limits-long-stretch-fills-memory.md)
+- [Ranks with many angles exceed the memory that admitted them](limits-many-angles-kill-admitted-ranks.md)
+- [An edited `cluster.toml` ends a SLURM job at its requeue](operator-slurm-edited-file-ends-the-job.md)
+- [`spectrum --detach` waits for slots before it queues its run](operator-spectrum-detach-waits.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
+- [Stopping a repair fails the runs that wait for it](record-clear-fails-a-run-that-awaits-a-repair.md)
+- [A second `simulate --run` that waits undoes a `stop`](record-earlier-simulate-undoes-a-stop.md)
+- [A handover inside a long stretch of `evolve` loses it](record-handover-of-an-evolution-loses-its-step.md)
+- [Idle ranks of `open_run` keep another run waiting](record-idle-open-run-keeps-a-run-waiting.md)
+- [A run ignores a notice while it repeats unsaved steps](record-notice-ignored-while-steps-are-repeated.md)
+- [A program of `open_run` is told of a stop that nobody gave](record-open-run-stopped-by-nobody.md)
+- [`stop` does not reach a program of `open_run` that has no ranks](record-stop-misses-open-run.md)
+- [One lost page makes all of a spectrum unreadable](spectrum-with-a-lost-page-is-refused.md)
+- [No position is saved in a step that an untested machine has taken over](spot-no-position-after-a-handover.md)
+- [A saved position is refused where slightly less memory is free](spot-position-lost-to-a-megabyte.md)
+- [A saved position is refused because a larger machine has joined](spot-position-lost-to-an-idle-machine.md)
+- [A step is thrown away after two handovers of the same ranks](spot-second-notice-discards-the-step.md)
+- [A run does not take spare memory again that has come free](spot-spare-memory-not-taken-again.md)
+- [`solve --states` warns of a stationary start that it does not leave](states-are-called-stationary.md)
+- [A run that grows or relaxes its orbitals gives up a start that was the minimum](stationary-minimum-is-lost.md)
+- [The move off a stationary start can leave an angle's domain](stationary-move-leaves-the-domain.md)
+- [`cluster down` succeeds, and a node that it missed goes on](store-down-leaves-a-node-that-leads.md)
+- [Four workers never replace three coordinators that are cut off from them](store-majority-cannot-replace-cut-off-leader.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
 - [Tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
@@ -32,7 +66,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The same command for a radical or an atom was refused on another CPU](runs-radical-refused-on-another-cpu.md)
 - [Run folders, metrics and a site's etcd are open without the secret (K154, K155)](security-K155-open-without-the-secret.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
+- [In a full bucket a running run could be neither stopped nor deleted](store-full-bucket-cannot-stop-or-delete.md)
 - [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
+- [Tests that passed or failed by luck](tests-that-depend-on-luck.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
@@ -67,8 +103,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Fixed
 
+- [Errors under 1e-13 were removed beyond the proven bound if that gained structure (K212)](K212-small-errors-bought-structure.md)
+- [A loss's weight multiplied what was removed (K213)](K213-weight-multiplies-cleanup.md)
 - [A miss beside a handover was taken for damage](a-miss-beside-a-handover-was-taken-for-damage.md)
 - [An active space took an arbitrary part of a degenerate shell](active-space-cut-a-degenerate-shell.md)
+- [ADAPT-VQE never audited a machine that left in the first step of a round](adapt-leaver-is-never-audited.md)
 - [An adapter used another folder's cluster](adapter-keeps-cluster-of-another-folder.md)
 - [A batch of one crashed in a rotation with two controls](adapters-batch-of-one-through-two-controls.md)
 - [A power or exponential of a matrix plus `qml.I()` had a wrong value](adapters-constant-on-no-wires-in-a-matrix.md)
@@ -79,6 +118,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`convert` took the other branch of `isinstance(x, float)`](adapters-convert-takes-branch-on-type-of-float.md)
 - [`convert` failed under some profilers](adapters-convert-under-profilers.md)
 - [An evolution whose time turns complex had the gradient of its real part](adapters-evolution-turns-complex.md)
+- [`to_qiskit` asked for the spin order that it had been given](adapters-export-asks-for-the-given-order.md)
 - [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
 - [A pending result of a jitted QNode hung the next QNode](adapters-jax-callback-deadlock.md)
 - [Under jit, a matrix that is not unitary was called not finite](adapters-matrix-not-unitary-under-jit.md)
@@ -89,15 +129,21 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The phase of an amplitude that leaves zero in second order had no slope](adapters-phase-of-a-zero-has-no-slope.md)
 - [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
 - [A reversed controlled gate whose parts nearly commute ran in its old order](adapters-reversed-gate-with-small-angles.md)
+- [`FciSolver.approx_kernel` answered for the electrons of the call before](adapters-rough-solution-for-other-electrons.md)
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
 - [A CAS object with `FciSolver` could not be copied, and `FciSolver(mol)` crashed](adapters-solver-cannot-be-copied.md)
+- [`FciSolver` gave wrong density matrices for complex integrals](adapters-solver-drops-imaginary-densities.md)
 - [`FciSolver` went on growing a circuit that was good enough](adapters-solver-grows-past-its-tolerance.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
 - [A transform of a PennyLane device was left out, or missed most gates](adapters-transform-of-the-device-missed.md)
+- [One queued job of an adapter blocked every other in its process](adapters-waiting-job-blocks-all-others.md)
 - [An evolution of nine coupled qubits was refused with advice that `TrotterQRTE` cannot follow](adapters-wide-evolution-is-refused.md)
 - [A blocked singlet was analysed as a triplet if no molecule was given](analysis-blocked-state-without-a-molecule.md)
 - [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
+- [Evolutions and spectra passed their audit with a wrong start](audit-skips-the-start-circuit.md)
+- [On spot machines, a training never got past an audit](audit-starves-a-spot-run.md)
+- [An entry of a per-atom basis was dropped](basis-entry-dropped.md)
 - [A basis for each element ended in an AttributeError](basis-for-each-element-crashed.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
 - [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
@@ -106,9 +152,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A file of bonds took prose for a header, and ignored a header above printed bonds](bond-tables-took-prose-for-a-header.md)
 - [A table of bonds with a gap or other columns was misread in silence](bond-tables-were-read-by-position.md)
 - [An even tour on more ranks than planned was forecast at half its bytes](borrowed-even-tours-were-forecast-at-half.md)
+- [A built cache was marked in another folder than its kernels](built-cache-marked-elsewhere.md)
 - [A rank that was building its tables was called failed](busy-rank-called-failed.md)
 - [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
 - [CASSCF's orbitals were sorted as Hartree-Fock's](casscf-orbitals-taken-for-hartree-fock.md)
+- [CASSCF repeated one round 500 times, and failed](casscf-repeats-one-round.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
 - [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
 - [Names in comments were missed if they had a capital, a unit or a tag](chem-params-capital-names-above-each-value.md)
@@ -121,11 +169,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [CCSD(T) of Δ was the yardstick for Σ⁺](chemist-ccsdt-of-another-state.md)
 - [A run for B1u answered a request for A1u](chemist-changed-irrep-not-refused.md)
 - [A `Mole`'s common origin changed the dipole](chemist-dipole-common-origin.md)
-- [A run failed for good when the state that it reads lost its files](run-fails-when-its-target-is-lost.md)
-- [Damage to a placement was taken for another release](damage-taken-for-another-release.md)
-- [A program of `open_run` could skip its last audit, or not hear that it failed](open-run-loses-its-last-audit.md)
-- [A node that compiled took more than the least memory that `plan` gives](compiling-outgrew-the-least-memory.md)
-- [A built cache was marked in another folder than its kernels](built-cache-marked-elsewhere.md)
 - [A broken bond ended in excited atoms, as the exact and converged state](chemist-dissociated-bond-wrong-state.md)
 - [The two spins got different active spaces of a restricted FCIDUMP](chemist-fcidump-active-space-differs-by-spin.md)
 - [A first determinant with a remark was skipped as a title](chemist-first-determinant-taken-for-title.md)
@@ -158,6 +201,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A CAS object's excited root gave the ground state](chemistry-excited-root-gave-ground-state.md)
 - [A list of active orbitals got another core than its writer's](chemistry-frozen-orbitals-from-a-search.md)
 - [k-points that were no mesh, or in another order, gave a wrong Hamiltonian](chemistry-irregular-k-points.md)
+- [A `Mole` whose `nelectron` was set ended in an error of PySCF](chemistry-mole-with-set-electrons.md)
 - [OpenFermion's molecule had no electrons](chemistry-molecular-data-without-electrons.md)
 - [`multiplicity=` dropped the source's `ISYM` or `wfnsym`](chemistry-multiplicity-drops-irrep.md)
 - [A minus before a bracketed pair reached only the real part](chemistry-negated-pair-coefficient.md)
@@ -201,6 +245,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted](clients-altered-terms-misjudged.md)
 - [Beside a batch of states, a batch of matrices controlled on 0 was controlled on 1](clients-batch-of-states-loses-control-values.md)
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
+- [A run from a CASSCF state was refused on another processor](clients-casscf-start-differs-by-processor.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
 - [Cut Pauli terms of unrestricted orbitals counted as restricted](clients-cut-unrestricted-terms-count-as-restricted.md)
@@ -208,11 +253,15 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
 - [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
+- [An interrupted evolution forgot its unsaved work](clients-evolution-restarts-its-save-clock.md)
 - [A batch of coefficients in `qml.evolve`, and trained fractional powers, crashed](clients-exponentials-and-powers-crash.md)
 - [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
 - [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
 - [Another library's optimizer raised `AttributeError`](clients-foreign-optimizer-attribute-error.md)
 - [Under JAX, the product of a Hessian with a small vector was zero](clients-jax-hvp-small-tangent-is-zero.md)
+- [One lost page made all rows of an evolution unreadable](clients-lost-page-hides-a-whole-evolution.md)
+- [A killed `open_run` of a molecule could never go on](clients-open-run-lost-to-rounded-integrals.md)
+- [Training a fidelity's run further ended a program of `open_run` for good](clients-open-run-stranded-by-its-target.md)
 - [`overlap` refused one model at two couplings](clients-overlap-of-a-model-refused.md)
 - [Names in a parameter file's comments were ignored if they had a unit, a capital or a remark](clients-params-comment-with-units-ignored.md)
 - [A PennyLane `Molecule` with its own exponents got the standard basis](clients-pennylane-molecule-own-basis-ignored.md)
@@ -221,6 +270,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [After Qiskit's `reverse_ops()`, a controlled circuit ran in its old order](clients-qiskit-reverse-ops-of-controlled-gate.md)
 - [A Qiskit angle from a recurrence of 34 steps or more was refused as nested too deep](clients-qiskit-running-average-now-refused.md)
 - [Under `OMP_PROC_BIND`, all ranks of a Python program shared one core](clients-ranks-share-one-core-under-openmp.md)
+- [A run failed for good although its start had been computed again](clients-recomputed-source-called-deleted.md)
+- [A replan that was refused for its ranks threw the saved vectors away](clients-refused-replan-drops-saved-vectors.md)
+- [A refused replan destroyed an evolution's only state](clients-replan-destroys-an-evolved-state.md)
+- [`open_run` could not replay a program that had left an angle's domain](clients-replay-breaks-after-a-refused-point.md)
 - [With shots, an observable that is controlled on 0 was measured as if on 1](clients-sampled-open-controlled-observable.md)
 - [A settings object that changed `history` to None, or a penalty to 0, was ignored](clients-settings-object-change-ignored.md)
 - [A signal while a command's interpreter ended printed a traceback](clients-signal-at-exit-traceback.md)
@@ -230,6 +283,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`solve` of a spin lattice with another `down` returned the run of the old one](clients-solve-other-filling-gets-old-run.md)
 - [A lattice with further sites got the run of the smaller one](clients-solve-other-site-count-old-answer.md)
 - [`FciSolver.make_rdm2(reorder=False)` returned the reordered matrix](clients-solver-rdm2-ignores-reorder.md)
+- [A spectrum's length became 300 when `steps` was left out](clients-spectrum-forgets-its-steps.md)
+- [One call read a live run at two different steps](clients-start-and-target-at-two-steps.md)
+- [`evolve` with another start returned the first start's state](clients-start-compared-without-phase.md)
 - [A stopped `solve` submitted a search for the exact energy](clients-stopped-solve-starts-a-search.md)
 - [`Superposition` and a sparse `StatePrep` failed under `jax.jit`](clients-superposition-crashes-under-jit.md)
 - [A point that was added to a sweep took the first point's run](clients-sweep-added-point-takes-the-run.md)
@@ -272,6 +328,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A molecule's plan for 256 ranks could not be cut finer, and its test had been loosened](compiler-plan-for-256-ranks-cannot-be-cut-finer.md)
 - [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
 - [A weighted sum with one very small weight was refused as not finite](compiler-tiny-weight-refused.md)
+- [A node that compiled took more than the least memory that `plan` gives](compiling-outgrew-the-least-memory.md)
 - [The gradient of qshard's `param_shift` of a variance was wrong](connectors-adjoint-of-squared-moment.md)
 - [The gradient through a trained `BasisRotation` was zero](connectors-basis-rotation-gradient-zero.md)
 - [With shots, the mean of a sum lost the axis of a batch of one](connectors-batch-of-one-loses-its-axis.md)
@@ -308,9 +365,18 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
 - [The copies of other runs took the room that a save needed](copies-of-other-runs-fill-the-disk-of-a-save.md)
+- [A large sector crashed on several ranks if its forward sweep had no pass](core-empty-forward-sweep-crashes-placement.md)
+- [Without `--ranks`, a plan with even storage got another plan's Hamiltonian](core-even-plan-gets-pair-passes.md)
+- [psi was lent before its remap had ended](core-psi-is-lent-during-its-remap.md)
 - [A run stays crowded, and short of spare memory, after its machine returns](crowded-run-stays-short-of-spare-memory.md)
+- [A shell that two decimals had split was cut in silence](cut-shell-with-two-decimals.md)
+- [Damage to a placement was taken for another release](damage-taken-for-another-release.md)
+- [Density matrices of evolved states were wrong](density-matrices-of-evolved-states.md)
+- [A state made from another forgot its spin order](derived-state-forgets-spin-order.md)
+- [A state made from another forgot that its orbitals are unrestricted](derived-state-forgets-unrestricted-orbitals.md)
 - [A state that was made from another forgot its orbitals](derived-states-forgot-their-orbitals.md)
 - [Spin couplings, and digits from the left, gave other starts](determinants-of-other-programs.md)
+- [Results that an audit had found wrong were still handed out](doubted-answers-are-passed-on.md)
 - [A residue that the compiler dropped could move an energy by more than 1e-10](dropped-residue-times-a-large-spread.md)
 - [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
 - [A backup from just after a cluster's first run passed for an empty ledger](early-backup-of-etcd-passed-for-empty.md)
@@ -360,11 +426,16 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
 - [A repeated `export` made private files readable](export-again-opened-private-files.md)
 - [`export` on a full disk left a cut file](export-on-a-full-disk-cut-a-file.md)
+- [An exported run over spinors got a wrong S²](exported-spinors-get-a-spin.md)
 - [The flows that a slow pair is given made a sound link look slow](extra-flows-made-a-link-look-slow.md)
+- [The search for a faulty machine kept it, and set the sound ones aside](fault-search-keeps-the-faulty-machine.md)
+- [A faulty machine that joined an evolution or spectrum replaced its sound state](faulty-newcomer-replaces-sound-state.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
 - [Files that were written side by side could take the last of a disk](files-written-side-by-side-take-the-last-of-a-disk.md)
 - [The final figures of `solve` depended on the ranks that the run ended on](final-figures-depended-on-the-last-ranks.md)
 - [On three ranks of a plan for four, the first machine is set aside for a slow link](first-of-three-ranks-judged-slow.md)
+- [Two arguments ended in other libraries' errors](foreign-errors-for-two-arguments.md)
+- [`--frequencies` lost the end of a long range](frequencies-cut-at-a-million.md)
 - [The client's full CI skipped a degenerate state](full-ci-of-the-client-skipped-a-degenerate-state.md)
 - [The client's full CI failed, or lost digits, for linear molecules with a deep core](full-ci-of-the-client-with-a-deep-core.md)
 - [A full shard folder failed a run](full-shard-folder-failed-a-run.md)
@@ -378,6 +449,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
 - [Nearly cylindrical orbitals gave a Δ state for Σ, and moved close levels](higher-states-with-nearly-cylindrical-orbitals.md)
 - [Calls to a name whose lookup hangs took every thread](hung-lookup-takes-every-thread.md)
+- [A Hubbard model's warm start in the other spin order was refused](hva-warm-start-in-the-other-order.md)
 - [Imaginary time let rounding grow into a lower state, in silence](imaginary-time-grows-rounding.md)
 - [`cluster import` called a damaged run copied](import-calls-a-damaged-run-copied.md)
 - [`cluster import` drained the nodes of the running cluster](import-drains-nodes.md)
@@ -455,6 +527,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A process that outlived an upgrade could store old code under the new sources' key](kernel-cache-filled-by-an-old-process.md)
 - [Compiled code stayed in use after an edit to a module that it imports](kernel-cache-misses-imported-modules.md)
 - [A repeated `solve` answered for its stored integrals, determinants or circuit](known-K123-finite-difference-is-zero.md)
+- [An unmounted shard folder took amplitudes in silence (K201)](known-K201-unmounted-shard-folder.md)
+- [One run that went back inside a store was not noticed (K203)](known-K203-one-run-put-back-in-a-store.md)
+- [Empty disks began an empty ledger if the cluster file lacked a guard (K204)](known-K204-empty-disks-found-a-ledger.md)
+- [A run could not go on once its stored start was moved or deleted](known-K207-moved-start-strands-a-run.md)
+- [A repeated `solve` answered for the stored integrals](known-K226-solve-answers-for-stored-integrals.md)
+- [Readers of a lost state shut each other out](known-K235-two-readers-repair-one-state.md)
 - [A handover was blamed for a stall that had begun before it](late-handover-blamed-for-a-stall.md)
 - [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
 - [The latest copy of a store was refused with advice to put it there](latest-store-refused-without-a-way-out.md)
@@ -580,10 +658,15 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
 - [A run that lent psi was refused on smaller machines](lent-psi-needed-spare-memory.md)
 - [Lent psi failed on one machine with some rank counts](lent-psi-ran-twice-on-overflow-ranks.md)
+- [An evolution saved one time too late](limits-long-stretch-is-not-saved.md)
+- [A stretch of an evolution took time in the square of its length](limits-long-stretch-is-quadratic.md)
+- [A spectrum's many operators blocked the leader for longer at each one](limits-spectrum-steps-grow-cubically.md)
 - [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
 - [A file that no machine could take stayed alone in silence](lone-file-beside-leaving-machines-was-not-announced.md)
+- [The means of a long evolution drifted beyond 1e-10](long-evolution-drifts.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
 - [A shard file that was removed went unnamed, if it had a copy](missing-copy-is-not-named.md)
+- [A missing Hamiltonian became H = 0](missing-hamiltonian-becomes-zero.md)
 - [One slope that was no number turned off the check of a trained matrix](nan-slope-hides-a-drifting-matrix.md)
 - [The natural gradient took all its 100 products for 11 parameters](natural-gradient-spent-every-product.md)
 - [A new leader started a drain's notice again](new-leader-restarts-a-drains-notice.md)
@@ -596,12 +679,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [After a restore undid a growth, `--offline` read the abandoned members](offline-read-the-members-of-an-undone-growth.md)
 - [`--offline` refuses a write-protected node folder that has an older backup beside it](offline-refuses-a-protected-folder-beside-its-backup.md)
 - [`--offline` refuses a data folder that still has a replaced member's folder](offline-refuses-after-a-plain-replacement.md)
+- [A program of `open_run` could skip its last audit, or not hear that it failed](open-run-loses-its-last-audit.md)
 - [`cluster clear` left out a queued run whose disk reported errors](operator-clear-misses-run-with-passing-eio.md)
 - [`cluster down` ended another cluster's node](operator-cluster-down-kills-other-cluster.md)
 - [`cluster down` of a copy ended the original](operator-copy-of-live-cluster-kills-original.md)
 - [An interrupted `delete` of a run of format 1 or 2 could not be repeated](operator-delete-of-old-run-cannot-be-finished.md)
 - [`cluster down` left a worker running that only the first coordinator could not hear](operator-down-misses-worker-cut-from-a-standby.md)
 - [`cluster down` took 104 s and failed beside a name whose lookup hung](operator-down-waits-for-hung-lookups.md)
+- [`cluster drain` returned before the machine's saved files were copied](operator-drain-returns-before-copies.md)
 - [Coordinators that were once started on empty folders wiped the real disks](operator-empty-start-destroys-etcd-ledger.md)
 - [Nodes on one host that started in another order never formed a quorum](operator-etcd-nodes-started-in-other-order-never-lead.md)
 - [A cluster's search, read as a directory, was said to have lost its files](operator-exact-as-directory-called-missing.md)
@@ -611,6 +696,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [4f6ec22 accepted a newer ADAPT-VQE run, and changed its end](operator-going-back-changes-adapt-run.md)
 - [A backup by hard links kept standbys from taking over](operator-hardlink-backup-disables-failover.md)
 - [One node's hung shard mount kept every run with stored amplitudes from being resumed](operator-hung-drained-node-blocks-resume.md)
+- [`cluster import` replaced intact answers by a gap](operator-import-loses-answers.md)
+- [`cluster import` omitted a run whose folder was missing](operator-import-omits-a-lost-run.md)
+- [`cluster import` dropped confirmed steps in silence](operator-import-skips-damaged-step.md)
+- [`cluster import` stranded the runs that start from an imported run](operator-import-strands-readers.md)
+- [`cluster import` of a cluster on several machines copied no amplitudes, and succeeded](operator-import-succeeds-without-amplitudes.md)
 - [`cluster init` with no hosts ended in a traceback](operator-init-without-hosts-traceback.md)
 - [`--offline` showed an old copy as if it were the ledger](operator-k4-offline-stale-in-silence.md)
 - [`stop` of a run on a read-only disk waited seven minutes, and said "for 0 s"](operator-keep-alives-prolong-a-failing-stop.md)
@@ -619,19 +709,25 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [After a new plan and a repair, `status` named files that had been removed](operator-manifest-names-removed-shards.md)
 - [Without a quorum, a scrape of `metrics` took up to 98 s](operator-metrics-stall-without-quorum.md)
 - [Nodes and clients of different releases were not refused, and gave wrong values](operator-mixed-releases-are-not-refused.md)
+- [Nodes that differed in `saves_on_nodes` confirmed saves without a copy](operator-mixed-saves-on-nodes-has-no-copies.md)
+- [Nodes founded an empty ledger at a moved ledger's new path](operator-moved-ledger-founds-an-empty-one.md)
 - [Lost amplitudes on a small disk stopped a run, even with `--save-state never`](operator-never-still-writes-lost-amplitudes.md)
+- [A new secret turned off the alarm for a ledger that had gone back](operator-new-secret-silences-witnesses.md)
 - [`export --offline` of several states wrote none of them](operator-offline-export-other-state.md)
 - [An older run whose problem was damaged could no longer be resumed](operator-old-run-with-damaged-problem-refused.md)
 - [`cluster clear` and `metrics` gave up at one run whose folder was out of use](operator-one-runs-trouble-taken-for-the-clusters.md)
 - [One run that the nodes may not read made commands on all other runs fail](operator-one-unreadable-run-blocks-cluster.md)
 - [Ranks wrote a whole state into a backup that was put in a run's place](operator-ranks-write-into-backup.md)
 - [Ranks wrote a state into a backup whose contents had been put in a live run's folder](operator-ranks-write-into-restored-contents.md)
+- [A refused `verify --repair` turned a finished run into `refused`](operator-refused-repair-unfinishes-a-run.md)
 - [A `--replan` that was refused for memory was stored anyway](operator-refused-replan-replaces-plan.md)
 - [A refused `resume` changed a run, so that its own release could no longer open it](operator-refused-resume-locks-out-old-release.md)
 - [A `resume` that was refused for its ranks stored them anyway](operator-refused-resume-stores-its-options.md)
 - [Repairing a cluster's run as a folder gave up its sound amplitudes](operator-repair-as-directory-abandons-shards.md)
 - [Repairing a cluster's run as a folder took it out of the queue, and left it one rank](operator-repair-as-folder-unqueues-run.md)
+- [`verify --repair` of a spectrum deleted all its saved vectors, and said "Repaired"](operator-repair-deletes-a-spectrums-vectors.md)
 - [`verify --repair` left a damaged newest entry in place](operator-repair-leaves-newest-entry-damaged.md)
+- [A repeated `cluster import` made a running search start over](operator-repeated-import-restarts-search.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](operator-replaced-coordinator-leaves-ghost-member.md)
 - [A `--replan` that a process limit refused had replaced the run's plan](operator-replan-refused-by-limit-replaces-plan.md)
 - [A restored backup joined the live etcd cluster](operator-restored-copy-joins-live-etcd.md)
@@ -639,10 +735,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A restored copy of an etcd cluster removed its original's stored amplitudes](operator-restored-etcd-copy-removes-originals-shards.md)
 - [A run that was moved to a younger cluster could never be resumed](operator-restored-run-hangs-on-younger-cluster.md)
 - [A returning node kept states that its run had replaced](operator-returning-node-keeps-replaced-states.md)
+- [Turning on `saves_on_nodes` abandoned the store's amplitudes](operator-saves-on-nodes-abandons-the-store.md)
 - [`--offline` read another cluster's run](operator-shared-data-folder-offline-reads-other-cluster.md)
 - [A late node of a requeued SLURM job cost the saved position](operator-slurm-late-node-drops-position.md)
 - [A SLURM job with an old job's ID did not start](operator-slurm-old-job-id.md)
+- [A SLURM job with `resume --from-audit` died at its first requeue](operator-slurm-requeue-repeats-from-audit.md)
 - [The SLURM script replaced a standing cluster's file](operator-slurm-script-overwrites-cluster-file.md)
+- [A SLURM store that was upgraded from 0.4.1 could not be copied or moved](operator-slurm-upgraded-store-is-not-whole.md)
 - [`solve` took another warm start for the stored one](operator-solve-accepts-other-warm-start.md)
 - [`stop` exited 0 and stopped nothing, if the run's command was paused](operator-stop-of-paused-command-does-nothing.md)
 - [`stop` of a ledger's folder did nothing if the run waited for machines](operator-stop-of-waiting-run-did-nothing.md)
@@ -658,13 +757,21 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
+- [Orbitals that were measured to be a saddle were called converged](orbitals-at-a-saddle-are-called-converged.md)
 - [The orbitals of a symmetric geometry skipped the saddle test](orbitals-geometry-skipped-the-saddle-test.md)
 - [Optimised orbitals left a symmetry that the circuit kept](orbitals-left-the-circuit-s-symmetry.md)
+- [One damaged TLS record ended a run as failed](outside-damaged-tls-reply-fails-the-run.md)
+- [One timeout of a shared folder discarded a saved search](outside-folder-timeout-discards-saved-search.md)
+- [On NFS, other nodes called a fresh save missing](outside-nfs-sound-save-called-missing.md)
+- [On MinIO 2024-12-18 no amplitudes were ever removed](outside-old-minio-keeps-every-save.md)
+- [Renewed credentials were never read](outside-renewed-credentials-never-read.md)
+- [A throttled bucket never got a save](outside-slowdown-save-never-completes.md)
 - [`overlap` compared amplitudes that were in different orbitals](overlap-ignored-other-orbitals.md)
 - [The overlap of two runs changed its last bits with the ranks](overlap-of-runs-changed-with-the-ranks.md)
 - [`overlap` of a molecule with its ion was refused](overlap-refused-an-ion.md)
 - [A batch of observables was summed](pennylane-batched-observable-is-summed.md)
 - [Sampling dropped the gates of another thread's QNode](pennylane-sampling-drops-gates-of-other-thread.md)
+- [Placing a sector could loop for ever if all its rows were global](placement-loops-if-all-rows-are-global.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
 - [Equal commands gave other last digits on machines of another size](plans-depended-on-the-machines-memory.md)
 - [A position's missing ranks are awaited only for as long as its last stage took](position-is-awaited-only-for-its-last-stage.md)
@@ -675,6 +782,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Qiskit's rotation about the identity lost its phase](qiskit-identity-rotation-loses-its-phase.md)
 - [Each CX of Qiskit's self-contained export became a controlled iX](qiskit-own-cx-gets-a-phase.md)
 - [`to_circuit` took QDrift's random formula if the terms commuted](qiskit-qdrift-of-commuting-terms.md)
+- [A reduced density matrix lost the products of overflow shards](races-reduced-matrix-loses-overflow-shards.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
@@ -709,15 +817,20 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A read-only image's kernels were not used](read-only-image-lost-its-kernels.md)
 - [Ranks that had read a state of `exact` outlived their client](readers-of-exact-states-outlived-their-client.md)
 - [Before a run's first step, its analysis changed with the ranks](record-analysis-before-first-step-other-bits.md)
+- [An outage of the bucket for seconds set a sound machine aside](record-bucket-outage-quarantines-sound-machines.md)
 - [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
 - [A closed `analyze` held a finished search at its priority](record-closed-reader-holds-a-search.md)
 - [A converged run ended as failed, from a step that was no part of it](record-converged-run-fails-on-one-rank.md)
 - [A bit that flipped in amplitudes from another rank was committed as a step](record-damaged-copy-of-psi-committed.md)
 - [Nodes raced in `delete`, printed tracebacks, and did not answer](record-delete-races-in-shared-folder.md)
 - [A search that was deleted under its reader was reported as damaged](record-deleted-search-called-missing-shards.md)
+- [Extending a trained run ended the runs that read its state](record-extended-start-kills-its-readers.md)
 - [A run that retried against a full disk kept all slots idle for 12 minutes](record-failing-run-holds-idle-cluster.md)
 - [A failure was announced but never recorded, if the options were changed just afterwards](record-failure-missing-from-history.md)
+- [A run with four stored targets failed after one loss of machines](record-four-lost-targets-fail-the-run.md)
 - [A machine that was mended and lifted was left out of the next run, and quarantined](record-lifted-machine-quarantined-by-old-search.md)
+- [A read of a stored state gave up when an idle node was lost](record-lost-bystander-fails-a-read.md)
+- [A lost file of the start made an evolution give up its own intact save](record-lost-start-discards-intact-saves.md)
 - [A run stayed refused after its shard folder had been read-only for a moment](record-mended-folder-stays-refused.md)
 - [A node that was left out for a limit was never taken back once mended](record-mended-node-never-taken-back.md)
 - [A run held more states on disk than the manual says](record-more-states-on-disk-than-promised.md)
@@ -743,6 +856,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A rehearsal passed machines that the proof would have refused](rehearsal-skips-remaps-and-digests.md)
 - [With optimised orbitals, H psi could leave the stored irrep](relaxing-terms-left-the-stored-irrep.md)
 - [A reader of a removed state of `exact` got an error](removed-state-of-exact-is-not-computed-again.md)
+- [`resume --replan` turned a doubted evolution into `done`](replan-clears-a-failed-audit.md)
+- [`resume --replan` dropped the audit that a run owed](replan-drops-the-owed-audit.md)
+- [`resume --replan` of a spectrum reported damage that never happened](replan-spectrum-false-damage.md)
+- [Imaginary time blamed the start for large coefficients](reports-imaginary-large-units.md)
 - [A request waited for a repair that had other options than its own](request-waited-on-another-repair-s-options.md)
 - [A `train` that had finished stopped a later `resume` on the same Connection](requests-finished-call-stops-later-resume.md)
 - [A hung shard folder on one drained node held every submission for 30 s at each stop](requests-idle-hung-mount-blocks-all-commands.md)
@@ -754,6 +871,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A molecule that was turned or moved got the dipole of its old place](review-moved-molecule-old-dipole.md)
 - [A result's `found[k]` could later name another state](review-result-names-another-state.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
+- [A run failed for good when the state that it reads lost its files](run-fails-when-its-target-is-lost.md)
 - [The same command with `--avas` is refused on another CPU](runs-avas-refused-on-another-cpu.md)
 - [The same command was refused where Hartree-Fock ended otherwise](runs-geometry-refused-for-its-hartree-fock.md)
 - [An FCIDUMP with other `ORBSYM` got the run of the old labels](runs-irrep-of-other-labels-got-the-old-run.md)
@@ -768,10 +886,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A second stop signal could end a node with a traceback](second-signal-broke-a-node-s-wait.md)
 - [Any client could run code on a new node (K153)](security-K153-kernels-shared-by-default.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
+- [A shared parameter multiplied what was removed from H](shared-parameter-multiplies-cleanup.md)
 - [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
 - [A silent receiver of a handover was blamed for a stall](silent-receiver-blamed-for-a-stall.md)
 - [With loopback down, a local command waited ten minutes in silence](silent-wait-with-loopback-down.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
+- [A simulation's last audit accused a sound machine](simulation-audit-accuses-a-sound-machine.md)
+- [On unequal machines, a simulation's audit compared no rehearsals](simulation-audit-skips-unequal-machines.md)
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
 - [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)
 - [A replaced leader restarted a run whose stop it had just recorded](simulation-recorded-stop-undone.md)
@@ -782,8 +903,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A requeued job trained the run of another, cancelled job](slurm-requeued-job-trains-another-jobs-run.md)
 - [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)
 - [The SLURM script missed its time limit while it waited for its nodes](slurm-time-limit-missed-while-starting.md)
+- [A smaller model landed on the wrong qubits of a blocked state](smaller-hamiltonian-on-a-blocked-state.md)
 - [The idle spare was a machine that held the run's saved vectors](spare-was-the-machine-with-the-files.md)
+- [`spectrum` refused PennyLane's fermionic operators](spectrum-refuses-fermionic-mappings.md)
+- [A spin model with four-spin terms was taken for electrons](spin-model-taken-for-electrons.md)
 - [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
+- [A handover left the step's saved shards behind, and the run ended done without them](spot-handover-leaves-shards-behind.md)
 - [A leader with notice left in the middle of another machine's handover](spot-leader-with-notice-left-during-a-handover.md)
 - [No position was saved after a handover and a change of leader in one step](spot-no-position-after-handover-and-new-leader.md)
 - [A notice early in a stage saved no position, though earlier stages were at stake](spot-notice-early-in-a-stage-saved-nothing.md)
@@ -795,11 +920,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sound position was called damaged after a quick test of a new machine](spot-restored-position-called-damaged.md)
 - [A simulation's position was lost with one disk](spot-simulation-position-dies-with-one-disk.md)
 - [With several slots a node, `--spares` left no machine idle](spot-spares-scattered-over-busy-machines.md)
+- [With `start=`, a blocked state was read as interleaved](start-skips-the-spin-order-check.md)
 - [A starved coordinator evicted sound machines](starved-coordinator-evicts-sound-machines.md)
+- [A state-specific CAS object was optimised as an equal average](state-specific-cas-becomes-an-average.md)
 - [`cluster status --all` omitted an imported run](status-omits-an-imported-run.md)
 - [Every `status` waited a heartbeat while half of the workers were silent](status-waits-for-silent-workers.md)
 - [A `stop` that waited for a hung disk held up commands on other runs](stop-held-up-other-runs-while-a-disk-hung.md)
 - [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
+- [NEVPT2 gave a wrong energy when its work was stopped](stopped-nevpt2-gives-a-wrong-energy.md)
 - [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
 - [Any list of inputs in a JSON record reordered its `params`](storage-any-json-list-reorders-params.md)
 - [A run that had lost both folders called `log` started again at step 1](storage-lost-log-folders-restart-run.md)
@@ -808,14 +936,32 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [A save that filled MinIO's disk stopped the training](store-bucket-too-small-blocks-training.md)
+- [Commands and nodes for a store's copy reached the original](store-copy-reaches-original.md)
+- [`delete` succeeded and left the amplitudes in the bucket](store-delete-leaves-amplitudes-in-bucket.md)
 - [`cluster down` missed the nodes that had yet to find a new leader](store-down-missed-nodes-after-a-takeover.md)
 - [`cluster down` missed nodes that never lead](store-down-missed-nodes-that-never-lead.md)
+- [A running leader took an emptied bucket for an empty ledger](store-empty-bucket-taken-for-empty-ledger.md)
+- [Two seconds of a bucket's errors cost the saved position](store-failed-read-drops-saved-position.md)
+- [An outage of a folder store used up the run's retries](store-folder-outage-uses-up-retries.md)
 - [An import ended at a save that was removed meanwhile](store-import-ended-at-a-removed-save.md)
 - [Importing an unmounted ledger succeeded](store-import-of-an-empty-ledger-succeeded.md)
 - [A leader that was lost inside a write kept the head locked](store-lost-leader-kept-the-head-locked.md)
+- [One node without the store's mount made intact amplitudes count as lost](store-lost-mount-taken-for-damage.md)
+- [A folder store that was copied to a bucket passed for an empty one](store-moved-to-a-bucket-looks-empty.md)
+- [One idle node that could not reach the bucket blocked `resume` for ever](store-one-node-without-bucket-blocks-resume.md)
+- [One flipped bit on MinIO's disk ended every leader](store-one-rotten-object-stops-the-cluster.md)
+- [Steps told to `open_run` had no witness](store-open-run-steps-have-no-witness.md)
 - [A store that was rolled back served its old steps](store-rolled-back-unnoticed.md)
+- [Amplitudes that were damaged on MinIO's disk could not be repaired](store-rotten-shard-cannot-be-repaired.md)
 - [A run waited for room without a word](store-run-waited-for-room-without-a-word.md)
 - [A save could take the ledger's room](store-save-took-the-ledgers-room.md)
+- [A search whose last save failed ended without it, in silence](store-search-ends-without-its-last-save.md)
+- [A long run in a slow bucket ended every leader](store-slow-bucket-ends-every-leader.md)
+- [In a bucket, `status` showed a step that only the head had](store-status-shows-uncopied-head.md)
+- [A `stop` during a save left that save's files](store-stop-keeps-an-unfinished-save.md)
+- [A training committed a save whose file was already lost, and said nothing](store-training-saves-a-lost-file.md)
+- [A fidelity was wrong for a circuit that acts on a stored complex state, on 15 ranks](stored-start-rests-with-a-global-imaginary-axis.md)
 - [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
 - [The client computed a large full CI for nearly cylindrical orbitals](stress-client-computes-full-ci.md)
 - [Compilers ignored a node's cores and memory](stress-compilers-ignore-memory-limit.md)
@@ -824,6 +970,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The leader grows a little through 20,000 steps and 200 failures](stress-leader-grows-through-20000-steps.md)
 - [The leader grew with each drain and each `resume`](stress-leader-grows-with-each-restart.md)
 - [Waiting requests filled a node's memory](stress-waiting-requests-fill-a-node.md)
+- [A sweep's parameters lost their spin order](sweep-parameters-lose-their-spin-order.md)
 - [Tables with only one reading were refused](tables-with-one-reading-refused.md)
 - [A nuclear gradient included the slope of a slight penalty](targets-K116-gradient-under-a-slight-penalty.md)
 - [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
@@ -876,6 +1023,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Tests could wake a process before it had paused](tests-woke-a-process-before-it-paused.md)
 - [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)
 - [Tests took a job server for the fork server when process ids wrapped round](tests-wrapped-process-ids.md)
+- [Lists of times with two meanings were not refused](times-read-in-two-ways.md)
+- [`to_qiskit` took ancillas for a further orbital](to-qiskit-counts-ancillas.md)
 - [The tracer could end a run, and its table misread faults](tracer-ended-runs-and-misread-faults.md)
 - [A repeated `train` accepted a warm start that had moved by under 1e-7](train-accepted-a-moved-warm-start.md)
 - [A trained state on used qubits had a NaN gradient where an amplitude leaves zero](trained-state-has-no-gradient-at-zero.md)
@@ -890,10 +1039,17 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A trial freed a full disk at the ledger's alarm, and then missed the failure](trial-freed-a-disk-at-the-ledgers-alarm.md)
 - [A trial killed a rank that an audit had dismissed, and then missed the failure](trial-killed-a-rank-that-an-audit-had-dismissed.md)
 - [A trial lifted a cut at a line of progress, and then missed the failure](trial-lifted-a-cut-at-a-line-of-progress.md)
+- [CASSCF with unequal weights ended at a saddle](unequal-weights-end-at-a-saddle.md)
+- [A run of `open_run` had a state before its first point](unevaluated-open-run-has-a-state.md)
+- [An unfinished spectrum had an error bound of 0](unfinished-spectrum-claims-accuracy.md)
 - [A saved position of the last release was dropped without a notice](upgrade-position-dropped-in-silence.md)
+- [A run of `open_run` with `start=` could not be analysed](user-open-run-start-not-analysable.md)
+- [The variance of a stored state left out terms of H](variance-of-a-stored-state.md)
 - [`verify` advised a `--repair` that a simulation refused](verify-advises-a-repair-that-a-simulation-refuses.md)
 - [`verify` hung when an agent ran out of memory](verify-hung-when-an-agent-ran-out-of-memory.md)
+- [`verify` called a run intact whose audit snapshot was damaged](verify-misses-snapshot.md)
 - [`verify` overlooked a plan that had lost its copy](verify-overlooks-missing-copies.md)
 - [Checks that waited for a shard folder used up the leader's threads](waiting-verifies-used-up-the-leaders-threads.md)
+- [`--warm-start` took the result of a run that had failed its audit](warm-start-takes-a-doubted-result.md)
 - [Even storage took a weak repulsion's rounding for damage](weak-repulsion-taken-for-damage.md)
 - [Three XYZ comments changed values that they may not have meant](xyz-comments-with-two-readings.md)

@@ -61,13 +61,16 @@ def test_charges_that_no_integral_shows_need_the_mean_field(tmp_path, cluster):
     assert found == pytest.approx(expected, abs=2e-5)
 
 
-def test_a_run_that_has_not_noted_such_charges_needs_the_mean_field(tmp_path, cluster, monkeypatch):
+def test_a_run_that_has_not_noted_such_charges_needs_the_mean_field(
+    tmp_path, tmp_path_factory, cluster, monkeypatch
+):
     bare = mean_field("H 0 0 -0.37; H 0 0 0.37")
     field = qmmm.mm_charge(bare.mol.RHF(), [[1.5, 0, 1], [-1.5, 0, 1]], [1.0, -1.0]).run()
     with monkeypatch.context() as release:  # 0.4.0 had neither note.
         release.setattr("qshard.api.relaxation.ORBITAL_ORDER", "unknown")
         release.setattr("qshard.api.relaxation.OWN_TERMS", "unknown too")
         solve(field, (2, 2), tmp_path, cluster)
+        solve(bare, (2, 2), bare_run := tmp_path_factory.mktemp("bare"), cluster)
     for read in qshard.nuclear_gradient, qshard.to_casscf:
         with pytest.raises(qshard.InputError, match="did not note point charges"):
             read(tmp_path, cluster=cluster)
@@ -75,7 +78,10 @@ def test_a_run_that_has_not_noted_such_charges_needs_the_mean_field(tmp_path, cl
         wanted = mcscf.CASSCF(source, 2, 2).run(conv_tol=1e-11).nuc_grad_method().kernel()
         found = qshard.nuclear_gradient(tmp_path, mean_field=source, cluster=cluster)
         assert found == pytest.approx(wanted, abs=2e-5)
-    assert solve(bare, (2, 2), tmp_path, cluster).nuclear_gradient == pytest.approx(found, abs=1e-9)
+    with pytest.raises(qshard.InputError, match="rounded otherwise"):
+        solve(bare, (2, 2), tmp_path, cluster)
+    own = qshard.nuclear_gradient(bare_run, mean_field=bare, cluster=cluster)
+    assert solve(bare, (2, 2), bare_run, cluster).nuclear_gradient == pytest.approx(own, abs=1e-9)
 
 
 def test_a_bare_molecules_run_does_not_answer_for_such_charges(tmp_path, cluster):
