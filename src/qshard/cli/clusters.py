@@ -93,7 +93,7 @@ def up(
 
 
 def found(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:
-    """Let etcd's members begin an empty ledger, if they wait because all are empty."""
+    """Let a cluster begin an empty ledger, if its nodes wait because they found none."""
     qshard.cluster_found(file or cluster)
     say("The ledger is in use.")
 

@@ -97,8 +97,9 @@ def test_slices_add_up_to_the_whole():
         work, found, fixed = state.work, [], 0b101 << 8
         for parts in [Slice()], [Slice(fixed, value << 8) for value in (0, 1, 4, 5)]:
             work.energy_sum[:] = 0
+            (sweep := state.program.sweeps["hamiltonian"]).run(work, slice(1))  # It clears lam.
             for part in parts:
-                state.program.sweeps["hamiltonian"].run(work, slice(None), part)
+                sweep.run(work, slice(1, None), part)
             found.append((work.lam.tobytes(), to_float(work.energy_sum)))
         return found
 
