@@ -101,6 +101,19 @@ def test_a_permit_begins_one_ledger_in_a_folder_without_a_mount(standing, has_pe
     eventually(lambda: not any(cluster.folder.glob("**/*permit")))
 
 
+def test_the_default_file_of_an_earlier_release_begins_the_ledger_beside_it(tmp_path):
+    def require(path):
+        cluster = read_cluster_file(path)
+        SharingProof(cluster, 0, open_ledger(cluster), tmp_path / "node").require()
+
+    init_cluster(path := tmp_path / "cluster.toml")
+    path.write_text(path.read_text().replace('mount = "/"\n', ""))
+    (tmp_path / "node").mkdir()
+    with pytest.raises(QshardError, match="names no `mount`"):
+        require(Path(shutil.copy(path, tmp_path / "node")))
+    require(path)
+
+
 def test_a_file_of_an_earlier_release_asks_for_a_permit(tmp_path):
     init_cluster(path := tmp_path / "cluster.toml", ledger="etcd")
     path.write_text(path.read_text().replace("needs_permit = true\n", ""))

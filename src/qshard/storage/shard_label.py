@@ -21,7 +21,7 @@ def label_shard_folder(folder: Path) -> None:
 def require_shard_label(folder: Path) -> None:
     """Raise `UnavailableError` unless this machine finds the shard folder at its path.
 
-    One that a release before 0.6.0 has used gets its label now.
+    One that a release before 0.5.1 has used gets its label now.
     """
     with disk_access("read", folder), suppress(FileNotFoundError, NotADirectoryError):
         with suppress(FileNotFoundError):

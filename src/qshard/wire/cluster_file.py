@@ -9,7 +9,7 @@ from typing import Annotated, ClassVar, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct, field
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from qshard.errors import InputError
 from qshard.paths import local_path
@@ -271,11 +271,27 @@ def read_cluster_file(path: Path) -> ClusterFile:
         text = path.read_text(encoding="utf-8-sig")
         if "secret" not in msgspec.toml.decode(text):
             raise InputError(f"{path} has no secret. Make one with: qshard cluster init")
-        return msgspec.toml.decode(text, type=ClusterFile)
+        return _completed(msgspec.toml.decode(text, type=ClusterFile), path)
     except OSError as error:
         raise InputError(f"cannot read the cluster file {path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"{path} is not a valid cluster file: {error}") from error
+
+
+def _completed(cluster: ClusterFile, path: Path) -> ClusterFile:
+    """Add the `mount` that releases before 0.5.1 left out for the default ledger folder.
+
+    That lies beside the file, so its disk is mounted.
+    """
+    folder = cluster.shared_directory
+    if folder and not folder.mount and Path(folder.path) == home_of(path) / "ledger":
+        return replace(cluster, ledger=replace(folder, mount="/"))
+    return cluster
+
+
+def home_of(path: Path) -> Path:
+    """Find the folder beside a cluster file that holds the cluster's data by default."""
+    return path.absolute().with_name(f"{path.stem}-data")
 
 
 def as_toml(cluster: ClusterFile) -> bytes:

@@ -42,6 +42,7 @@ from qshard.wire.cluster_file import (
     OwnEtcd,
     SharedDirectory,
     Store,
+    home_of,
     read_cluster_file,
     write_cluster_file,
 )
@@ -83,7 +84,7 @@ def init_cluster(
     """
     if not hosts:
         raise InputError("a cluster needs at least one coordinator, but --hosts names none")
-    home = _home_of(path)
+    home = home_of(path)
     on_loopback = all(host in (LOOPBACK, "localhost") for host in hosts)
     if ledger is None:
         is_spread = len(set(hosts)) > 1 and not on_loopback and len(hosts) in (3, 5)
@@ -146,7 +147,7 @@ def init_store(
     cluster = ClusterFile(
         listen=listen,
         exchange_network=exchange_network,
-        data_folder=str(Path(data_folder or _home_of(path) / "nodes").absolute()),
+        data_folder=str(Path(data_folder or home_of(path) / "nodes").absolute()),
         ledger=(store := Store(location, secrets.token_hex(8), port)),
     )
     ledger = open_store(store, cluster.timeouts)
@@ -159,10 +160,6 @@ def init_store(
         path.unlink()
         raise
     return cluster
-
-
-def _home_of(path: Path) -> Path:
-    return path.absolute().with_name(f"{path.stem}-data")
 
 
 def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
