@@ -43,11 +43,18 @@ class StandInDisks:
         """Checkpoints that the ledger has yet to name, and that no lost disk has held."""
         self.doomed = {}
         """For each run, the folders of saves that vanish from all disks once they are named."""
+        self._first_files = {}
+
+    def loses_at_once(self, run, path):
+        """Tell whether a file is gone before it can be copied or named. Each run's first may be."""
+        is_forced = self._cluster.world.forced == "lost save"
+        return is_forced and self._first_files.setdefault(run, path) == path
 
     def lose_doomed(self, run, entry):
         named, doomed = {state.attempt for state in entry.states}, self.doomed.get(run, set())
         for folder in [each for each in doomed if each.name in named]:
             doomed.remove(folder)
+            self._cluster.world.counts["doomed save"] += folder.exists()
             copies = (self._disk_of(node) / run / folder.name for node in self._cluster.nodes)
             for each in folder, *copies:
                 shutil.rmtree(each, ignore_errors=True)

@@ -326,6 +326,8 @@ class StandInJobServer(JobServerMonitor):
 
     def _saved(self, record, name):
         content, path = bytes(8 * (record.stop - record.start)), self.shard_folder / name
+        if self.node.cluster.disks.loses_at_once(self.launch.run, path):
+            return replace(record, file=name, file_hash=bytes(16).hex())
         if not self._problem % 3:
             self.node.cluster.disks.doomed.setdefault(self.launch.run, set()).add(path.parent)
         return replace(record, file=name, file_hash=write_file(path, content).hex())

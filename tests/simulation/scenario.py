@@ -42,6 +42,7 @@ _COUNTED = {
     "goes on from a saved position": "restored position",
     "without its saved position": "lost position",
     "position may be at fault": "suspect position",
+    "was lost before it was copied": "lost save",
     "is ready as a spare": "ready spare",
     ", and tested": "tested spare",
     "paused between two steps": "loan",
@@ -82,7 +83,7 @@ def simulate(seed, forced=""):
     """Play a seed. Each chance for the `forced` fault is taken.
 
     That is a blow at the order of this name, a "damaged position", a "lost position", a
-    "short notice" or a "crashing machine".
+    "lost save", a "short notice" or a "crashing machine".
     """
     world = World(seed, forced)
     with (

@@ -63,6 +63,7 @@ def test_checkpoints_and_ready_spares_break_no_promise():
     ("first", "forced", "event"),
     [
         (0, "crashing machine", "quarantine"),
+        (0, "lost save", "lost save"),
         (FIRST_SPOT_SEED, "PauseAt", "fault at PauseAt"),
         (FIRST_SPOT_SEED, "short notice", "expired notice"),
         (FIRST_CHECKPOINT_SEED, "damaged position", "suspect position"),
