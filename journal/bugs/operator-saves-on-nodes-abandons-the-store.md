@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A node refuses the change, in either direction, while the former place holds saves. It names the runs and the folder. The saves are not carried over: every reader and remover of files would need a second place. Adding or changing a `shard_folder` without a store has no such guard.
 
-**Test.** `test_the_place_of_saves_changes_only_while_it_holds_none` in `tests/cluster/test_store_identity.py`
+**Test.** `test_the_place_of_saves_changes_only_while_no_run_needs_it` in `tests/cluster/test_store_identity.py`

@@ -22,6 +22,7 @@ from qshard.storage.ledger import LEASE_LOG, UnavailableError
 from qshard.storage.retention import attempt_name
 from qshard.storage.store.opening import open_bucket
 from qshard.wire.cluster_file import write_cluster_file
+from tests.compat.runs import stored_runs
 from tests.support.clusters import LENIENT, StoreCluster, logged, train
 from tests.support.etcd import eventually
 from tests.support.minio import Minio
@@ -124,15 +125,18 @@ def test_a_node_that_would_save_elsewhere_does_not_join(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("on_nodes", [False, True])
-def test_the_place_of_saves_changes_only_while_it_holds_none(cluster, tmp_path, on_nodes):
+def test_the_place_of_saves_changes_only_while_no_run_needs_it(cluster, tmp_path, on_nodes):
     def start(saves_on_nodes):
         file = with_store(cluster.file, saves_on_nodes=saves_on_nodes)
-        require_saves_in_use(file, file.store, tmp_path)
+        require_saves_in_use(file, file.store, open_any_ledger(file), tmp_path)
 
     shards = tmp_path / ("shards" if on_nodes else "store/shards")
-    (shards / "deleted").mkdir(parents=True)
-    start(not on_nodes), start(on_nodes)
-    (shards / "a" / attempt_name("0" * 16, 1, 1, "")).mkdir(parents=True)
+    run = shutil.copytree(stored_runs()["start-sector"], tmp_path / "store/runs/a")
+    (shards / "emptied").mkdir(parents=True)
+    for name in "deleted", "a":
+        (shards / name / attempt_name("0" * 16, 1, 1, "")).mkdir(parents=True)
+    start(not on_nodes), start(on_nodes), start(not on_nodes)
+    shutil.copytree(run / "shards", shards / "a", dirs_exist_ok=True)
     start(on_nodes)
     with pytest.raises(InputError, match=f"amplitudes in {shards}, of a. "):
         start(not on_nodes)

@@ -150,7 +150,7 @@ def _await_store(cluster: ClusterFile, store: Store, folder: Path) -> int:
     while True:
         try:
             require_store(store, ledger, tests_writes=True)
-            require_saves_in_use(cluster, store, folder)
+            require_saves_in_use(cluster, store, ledger, folder)
             return (down_orders(ledger).value or DownOrder()).stamp
         except UnavailableError as error:
             if not complaint:
