@@ -115,6 +115,11 @@ def test_a_loss_is_part_of_its_run_and_needs_its_target_s_run(cluster, tmp_path)
         file.write_bytes(b"")  # The run's own links share that.
     assert qshard.resume(tmp_path / "r", steps=4, cluster=cluster).step == 4
     assert not qshard.verify(tmp_path / "ground", cluster=cluster).problems
+    links = cluster.client.look_up(str(tmp_path / "r"))[1].kept[0].state.attempt
+    for file in [*tmp_path.glob("ground/shards/*/*.shard"), *tmp_path.glob(f"r/*/{links}/*.shard")]:
+        file.unlink()
+    assert qshard.resume(tmp_path / "r", steps=5, cluster=cluster).step == 5
+    assert not qshard.verify(tmp_path / "ground", cluster=cluster).problems
     resumed = train(3, 6, ranks=1)
     assert (resumed.energy, resumed.params.tobytes()) == (whole.energy, whole.params.tobytes())
     shutil.rmtree(tmp_path / "ground")

@@ -1,6 +1,7 @@
 """A call goes on with its stored run exactly if that answers its question."""
 
 import shutil
+from contextlib import chdir
 
 import numpy as np
 import pytest
@@ -149,6 +150,30 @@ def test_a_program_keeps_a_state_whose_run_is_trained_further_or_removed(
     train("source", 3)
     with pytest.raises(qshard.InputError, match="this run was started with"):
         program("source", 4)
+
+
+def test_a_program_takes_no_copy_for_its_target_but_follows_a_move(on, tmp_path):
+    def program(target, points):
+        return values(CIRCUIT, qshard.Loss(STRONG, [(2.0, target)]), points, on)
+
+    qshard.train(CIRCUIT, STRONG, POINT, run="source", steps=1, **on)
+    first = program("source", 1)
+    for copy in "copy", "elsewhere/source":
+        shutil.copytree("source", copy)
+        assert program(copy, 1) == first
+        qshard.resume(copy, steps=3, **on)
+        with pytest.raises(qshard.InputError, match="this run was started with"):
+            program(copy, 2)
+    with pytest.raises(qshard.InputError, match="there is no run at"):
+        program("mistyped/source", 2)
+    qshard.resume("source", steps=2, **on)
+    twin = program("source", 2)
+    for name in "source", "own":
+        shutil.copytree(name, tmp_path / "project" / name)
+    shutil.move("source", "moved")
+    assert program("moved", 2) == twin
+    with chdir("project"):
+        assert program("source", 2) == twin
 
 
 def test_a_program_s_run_from_a_stored_start_saves_its_lowest_state_on_request(on):

@@ -20,6 +20,7 @@ from qshard.storage.retention import collect_garbage
 from qshard.storage.run import Run
 from qshard.storage.shard_files import verify_shards
 from qshard.storage.view import NoSuchRunError
+from qshard.wire.cluster_file import write_cluster_file
 from tests.support.clusters import StandingCluster
 from tests.support.runs import begun_run, delete_run, flip_a_bit, make_state
 
@@ -133,6 +134,30 @@ def test_saved_vectors_do_not_give_way_to_missing_ones(old, new):
     assert not unread(old, new)
     (old.shards / old.go_to(4).saved.state.attempt).remove()
     assert "stays at step 2 of 4" in unread(old, new) and new.whole_step() == 2
+
+
+@pytest.mark.parametrize("saves_on_nodes", [False, True])
+def test_later_steps_come_without_amplitudes_until_the_run_has_some_to_lose(
+    saves_on_nodes, old, new
+):
+    new.path.unlink()
+    ledger = replace(new.file.ledger, saves_on_nodes=saves_on_nodes)
+    write_cluster_file(new.path, replace(new.file, ledger=ledger, shard_folder=None))
+
+    def import_at(step):
+        (old.shards / old.go_to(step).saved.state.attempt).remove()
+        return unread(old, new)
+
+    for step in 2, 4, 6:
+        assert "a lacks amplitudes" in import_at(step) and RunCopy(new.log).step == step
+    new.go_to(7)
+    assert "stays at step 7 of 9" in import_at(9) and new.whole_step() == 7
+
+
+def test_a_fork_that_lacks_amplitudes_is_named(old, new):
+    new.go_to(2)
+    (old.shards / old.go_to(2).saved.state.attempt).remove()
+    assert "a.fork1 lacks amplitudes" in unread(old, new) and new.whole_step() == 2
 
 
 def test_a_run_that_goes_on_does_not_prune_the_files_that_come_for_it(old, new, monkeypatch):

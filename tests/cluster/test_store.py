@@ -252,7 +252,7 @@ def test_an_import_gives_a_fork_its_amplitudes(cluster, tmp_path):
             list(train(each.client, "a", 1, ranks=1))
     assert qshard.cluster_import(old.path, cluster.path).runs[0].kept_as == "a.fork1"
     verdict = cluster.client.verify("a.fork1")
-    assert verdict.files and not verdict.problems
+    assert verdict.files and not verdict.problems and attempts_of(cluster, "a.fork1")
     cluster.client.delete("a.fork1")
     assert not attempts_of(cluster, "a.fork1")
 

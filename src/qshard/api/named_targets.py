@@ -4,8 +4,9 @@ Only that program can go on with its run. So the run notes which runs it was giv
 their states as they were, also if those runs are trained further or removed.
 """
 
+import os
 from collections.abc import Sequence
-from os import PathLike
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,6 +19,7 @@ from qshard.api.named_states import StateLike
 from qshard.api.run_states import RunState, StateSource
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
+from qshard.errors import InputError
 from qshard.storage.containment import origin_of
 from qshard.storage.manifest import RunEntry
 
@@ -28,7 +30,7 @@ class _NamedRun(Struct, frozen=True):
     """A run's state, as a call has named it."""
 
     name: str = field(name="name")
-    """Without the folders above it, which may be renamed."""
+    """As a path from the program's own run, since the folders above both may be renamed."""
     index: int = field(name="index")
     origin: str = field(name="origin", default="")
     """Empty if there is no such run."""
@@ -47,12 +49,13 @@ class _Note(Struct, frozen=True):
 
 def states_label(
     connection: Connection,
+    reader: str,
     question: str,
     states: Sequence[StateLike],
     sources: Sequence[StateLike],
 ) -> dict[str, str | int | float]:
     """Give the label for a new run, from the states as they were named and as they were read."""
-    runs = [_run_of(connection, state) for state in states]
+    runs = [_run_of(connection, reader, state) for state in states]
     hashes = [_hash_of(each) for each in sources if isinstance(each, StateSource)]
     note = msgspec.json.encode(_Note(question, runs, hashes)).decode()
     return {_LABEL: note} if any(runs) else {}
@@ -61,6 +64,7 @@ def states_label(
 def names_its_states(
     connection: Connection,
     options: Options,
+    reader: str,
     entry: RunEntry,
     question: str,
     states: Sequence[StateLike],
@@ -72,9 +76,9 @@ def names_its_states(
     if note.question != question:
         return False
     for state, before, known in zip(states, note.runs, note.hashes, strict=True):
-        now = _run_of(connection, state)
+        now = _run_of(connection, reader, state)
         is_comparable = before and now and before.index == now.index
-        if before and now and is_comparable and _is_same_run(before, now):
+        if before and now and is_comparable and _is_same_run(connection, reader, before, now):
             changed += [before] * (before.step != now.step)
         elif _hash_of(*read_states(connection, options, state)) != known:
             return False
@@ -82,22 +86,31 @@ def names_its_states(
         log.warning(
             "warning: the run goes on with the state that %s had at step %d. For another, choose "
             "another run.",
-            *(run.name, run.step),
+            *(Path(run.name).name, run.step),
         )
     return True
 
 
-def _is_same_run(before: _NamedRun, now: _NamedRun) -> bool:
-    return before.origin == now.origin if now.origin else before.name == now.name
+def _is_same_run(connection: Connection, reader: str, before: _NamedRun, now: _NamedRun) -> bool:
+    """Another name means that run only once it has left its place. Till then it names a copy."""
+    if now.name != before.name:
+        with suppress(InputError):  # No run can be there.
+            _, entry = connection.client.look_up(os.path.normpath(Path(reader, before.name)))
+            if entry and origin_of(entry.spec) == before.origin:
+                return False
+    if now.origin:
+        return before.origin == now.origin
+    return Path(before.name).name == Path(now.name).name
 
 
-def _run_of(connection: Connection, state: StateLike) -> _NamedRun | None:
-    named = RunState(state) if isinstance(state, str | PathLike | RunRef) else state
+def _run_of(connection: Connection, reader: str, state: StateLike) -> _NamedRun | None:
+    named = RunState(state) if isinstance(state, str | os.PathLike | RunRef) else state
     if not isinstance(named, RunState):
         return None
     ref, entry = connection.client.look_up(run_ref(named.run))
     known = (origin_of(entry.spec), entry.steps.length) if entry else ("", 0)
-    return _NamedRun(Path(ref.name).name, int(named.state), *known)
+    name = os.path.relpath(Path(os.sep, ref.name), Path(os.sep, reader))
+    return _NamedRun(name, int(named.state), *known)
 
 
 def _hash_of(source: StateSource) -> str:

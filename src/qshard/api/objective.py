@@ -137,12 +137,12 @@ def open_run(
         loaded, states = start_for(content, determinants, loaded, stated), states_in(start, loss)
         question, labels = _question_of(loaded, content, loss, states), readout_label(loaded, entry)
         is_alike = earlier and _has_operator(earlier, content, loss, stated)
-        is_named = partial(names_its_states, connection, options, question=question, states=states)
-        if entry and earlier and is_alike and is_named(entry):
+        is_named = partial(names_its_states, connection, options, ref.name)
+        if entry and earlier and is_alike and is_named(entry, question, states):
             problem, settings = earlier, entry.spec.settings
         else:
             start, loss = at_one_step(connection, options, start, loss)
-            labels |= states_label(connection, question, states, states_in(start, loss))
+            labels |= states_label(connection, ref.name, question, states, states_in(start, loss))
             loaded, origin = started_from(connection, options, loaded, start, content, stated)
             given = operator if isinstance(operator, SpinLattice) else content
             problem = load_problem(loaded, given, stated, checks=checks_on(origin))

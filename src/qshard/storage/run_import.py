@@ -35,6 +35,8 @@ Deletions: TypeAlias = Literal["undone", "kept", "kept by name"]
 """A deleted run comes back, stopped; stays deleted; or also bars other runs from its name."""
 CopyState: TypeAlias = Callable[[str, str, StoredState, str], bool]
 """Copies a state's files from the run of one name to an attempt in that of another, if it can."""
+HasFiles: TypeAlias = Callable[[str, RunCopy], bool]
+"""Tells whether the ledger's run of this name has files of the vectors that its entry names."""
 
 _WAITING_STATES = "queued", "running", "refused"
 _FORK = re.compile(r"(\.fork[0-9]+)+$")
@@ -92,10 +94,11 @@ class RunImport:
         end_term: Callable[[], None] = lambda: None,
         deleted_in_source: Callable[[str], set[str]] = lambda _: set(),
         copy_state: CopyState | None = None,
+        has_files: HasFiles = lambda *_: True,
     ) -> None:
         self._ledger, self._source, self._deletions = ledger, source, deletions
         self._end_term, self._deleted_in_source = end_term, deleted_in_source
-        self._copy_state = copy_state
+        self._copy_state, self._has_files = copy_state, has_files
         self._names: defaultdict[str, set[str]] = defaultdict(set)
         for name in ledger.run_logs():
             self._names[_stem(name)].add(name)
@@ -167,7 +170,7 @@ class RunImport:
             mark = UNMARKED if live.log is live.name_log else identity_of(live.spec)
             rename = partial(attempt_in_copy, identity=mark, epoch=epoch)
             with_files, is_whole = self._with_files(old_name, kept_as, copied, rename, own)
-            if not (is_whole or old.manifest) and live.entry.vectors:
+            if not (is_whole or old.manifest) and self._has_files(kept_as, live):
                 raise LackingFilesError(
                     f"its amplitudes could not be copied, so {kept_as} keeps its own, and stays at "
                     f"step {live.step} of {old.step}"

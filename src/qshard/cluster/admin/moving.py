@@ -14,7 +14,9 @@ from qshard.storage.backends import open_any_ledger, require_reachable, shared_s
 from qshard.storage.containment import RunCopy
 from qshard.storage.ledger import LEASE_LOG, DamagedError, Ledger, UnavailableError
 from qshard.storage.places import DiskPlace, FilePlace
+from qshard.storage.retention import attempt_order
 from qshard.storage.run_import import ImportedRun, LackingFilesError, RunImport, abandoned_attempts
+from qshard.storage.shard_files import verify_shards
 from qshard.storage.state import StateContent, StoredState
 from qshard.storage.state_copies import copy_state
 from qshard.storage.tally import LogTally
@@ -68,7 +70,9 @@ class _Move:
         self, old: ClusterFile, new: ClusterFile, source: Ledger, target: Ledger, origin: str
     ) -> None:
         self._old, self._new, self._source, self._target = old, new, source, target
-        self._runs = RunImport(target, origin, deletions="undone", copy_state=self._copy)
+        self._runs = RunImport(
+            target, origin, deletions="undone", copy_state=self._copy, has_files=self._has_files
+        )
         self._whole: set[tuple[str, str]] = set()
         """The runs and attempts whose files have been seen to be in the new cluster."""
         self._left_behind: set[StateContent] = set()
@@ -133,6 +137,14 @@ class _Move:
         if self._old.shares_shards:
             return f"They are damaged or missing there, so {repair}"
         return f"Repeat the import on each machine that has some, or {repair}"
+
+    def _has_files(self, name: str, run: RunCopy) -> bool:
+        """Tell whether a run here has a vector to lose. On nodes, it has only what it has saved."""
+        states = [saved.state for saved in run.entry.vectors.values()]
+        if shards := shared_shards(self._new, name):
+            return any(not verify_shards(shards, state) for state in states)
+        imported = max((x.epoch for x in run.events() if x.kind == "imported"), default=0)
+        return any((attempt_order(x.attempt or "") or (0, 0))[0] > imported for x in states)
 
     def _copy(self, name: str, kept_as: str, state: StoredState, attempt: str) -> bool:
         if (kept_as, attempt) not in self._whole:
