@@ -172,6 +172,7 @@ def test_a_run_that_goes_on_does_not_prune_the_files_that_come_for_it(old, new, 
             for _ in range(3):
                 (run := Run(new.log)).begin_epoch()
             collect_garbage(new.shards, new.go_to(3).retention())
+            assert arguments[-1] in new.shards.names()
             pruned.append(run.epoch)
         return is_whole
 
