@@ -24,4 +24,4 @@ At first a note of the present, emptied folder stopped every cluster. That broke
 Asking every file for a permit would also cover new machines, but no file that is written by hand would then start by itself.
 
 **What is left.** A permit that is copied into an image, or that nobody used because `cluster found` was given elsewhere, allows one more founding where no note objects.
-Until 0.6.0 a file without the line was guarded only by notes and witnesses. It now [asks for a permit too](bugs/known-K204-empty-disks-found-a-ledger.md).
+Until 0.5.1 a file without the line was guarded only by notes and witnesses. It now [asks for a permit too](bugs/known-K204-empty-disks-found-a-ledger.md).

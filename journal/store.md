@@ -43,7 +43,7 @@ That needs one private attribute of botocore. A machine that is lost while its k
 
 ## What a store goes without
 
-- **Tallies**, until 0.6.0. They would have been another request for each step in a bucket. They are now [written with each report](store-identity.md).
+- **Tallies**, until 0.5.1. They would have been another request for each step in a bucket. They are now [written with each report](store-identity.md).
 - **A keyed seal on each object.** It would keep the bucket's other writers from forging a plan. But a lost cluster file would then lose the runs, and a folder has no such guard either.
 - **Pacing of commits.** Each step is two requests, so a run of 10 ms steps is slowed to the bucket's pace. Steps of a minute cost nothing worth saving.
 - **The endpoint in the cluster file.** Machines may reach one server by different addresses, and every AWS tool has a place for it already.

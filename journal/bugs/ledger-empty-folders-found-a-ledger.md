@@ -20,6 +20,6 @@ An independent attempt, by a model, replaced three machines in network namespace
 `cluster import` goes to etcd past the coordinators, so it passed no permit on, and said only "Connection refused". It now does, and points to the cause.
 And a lone coordinator on a new machine began an empty ledger folder where its mount was missing. `cluster init` now writes the mount point of `--ledger-folder` into the file, and no ledger is begun on a disk above that.
 A permit for folders was weighed. It would also cover a file that was written without the mount, but would stop every first start from copies, and the documented way to start afresh.
-A file without `needs_permit` or `mount` stayed as it was [until 0.6.0](known-K204-empty-disks-found-a-ledger.md): on emptied disks it gives the very bytes of a start afresh by the manual of 0.4.1.
+A file without `needs_permit` or `mount` stayed as it was [until 0.5.1](known-K204-empty-disks-found-a-ledger.md): on emptied disks it gives the very bytes of a start afresh by the manual of 0.4.1.
 
 **Test.** `tests/cluster/test_wrong_folders.py`, `tests/cluster/test_shared_ledger.py::test_a_new_machine_that_lacks_the_mount_begins_no_ledger`, and `tests/storage/etcd/test_traceless_faults.py::test_a_start_on_an_empty_folder_with_no_note_founds_no_ledger`.

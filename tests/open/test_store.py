@@ -1,5 +1,6 @@
 """Open bugs of stores, and of the clusters that live in them."""
 
+import shutil
 import signal
 from contextlib import closing, suppress
 
@@ -16,7 +17,7 @@ from tests.simulation.test_cut_off_leader import NO_FAULTS, let_pass
 from tests.simulation.test_store import LONGEST_GAP_S, commits_within, seated
 from tests.simulation.users import User
 from tests.simulation.world import World
-from tests.support.clusters import StoreCluster
+from tests.support.clusters import StoreCluster, train
 from tests.support.etcd import eventually
 from tests.support.losses import HUBBARD
 
@@ -86,3 +87,12 @@ def test_a_lost_page_leaves_a_spectrum_its_other_operators(tmp_path, cluster):
     with pytest.raises(qshard.QshardError, match=r"lost|damaged") as raised:
         qshard.read_spectrum(where["run"], cluster=cluster)
     expect(getattr(raised.value, "result", None), raised.value)
+
+
+@open_bug("store-unused-old-shard-folder-takes-no-saves")
+def test_a_shard_folder_that_an_earlier_release_never_made_takes_saves(standing, tmp_path):
+    cluster = standing(shard_folder=str(shards := tmp_path / "shards"))
+    shutil.rmtree(shards)  # Its `cluster init` left that to the first save.
+    cluster.start(0)
+    list(train(cluster.client, "a", 1, save_state="final"))
+    expect(any(shards.rglob("*.shard")))

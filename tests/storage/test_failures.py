@@ -4,6 +4,7 @@ import asyncio
 import errno
 import itertools
 import os
+import subprocess
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -364,3 +365,10 @@ def test_only_a_shard_folder_that_was_in_use_gets_a_label(tmp_path, content, is_
         with pytest.raises(UnavailableError, match=f"Is it mounted.*touch .*{SHARD_LABEL}"):
             require_shard_label(tmp_path)
     assert (tmp_path / SHARD_LABEL).exists() == is_in_use
+
+
+def test_the_advised_command_labels_a_shard_folder_that_was_never_made(tmp_path):
+    with pytest.raises(UnavailableError) as refusal:
+        require_shard_label(folder := tmp_path / "not yet/shards")
+    subprocess.run(str(refusal.value).partition("give it its label: ")[2], shell=True, check=True)
+    require_shard_label(folder)

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from pathlib import Path
+from shlex import quote
 
 from qshard.storage.disk import disk_access, make_folder, sync_folder, write_new_file
 from qshard.storage.ledger import UnavailableError
@@ -32,8 +33,13 @@ def require_shard_label(folder: Path) -> None:
             return None
     raise UnavailableError(
         f"{folder} is not the cluster's shard folder. Is it mounted? If it is, give it its label: "
-        f"touch {folder / SHARD_LABEL}"
+        + labelling_command(folder)
     )
+
+
+def labelling_command(folder: Path) -> str:
+    """Give the shell's way to label a folder, which may not have been made yet."""
+    return f"mkdir -p {quote(str(folder))} && touch {quote(str(folder / SHARD_LABEL))}"
 
 
 def _is_of_a_cluster(path: Path) -> bool:

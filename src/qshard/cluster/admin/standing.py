@@ -31,7 +31,7 @@ from qshard.errors import InputError, QshardError
 from qshard.permissions import private_opener
 from qshard.storage.disk import disk_access, mount_of, sync_ancestors
 from qshard.storage.ledger import UnavailableError
-from qshard.storage.shard_label import SHARD_LABEL, label_shard_folder
+from qshard.storage.shard_label import label_shard_folder, labelling_command
 from qshard.storage.store.opening import found_store, open_store
 from qshard.wire.addresses import listen_address
 from qshard.wire.cluster_file import (
@@ -127,7 +127,7 @@ def _label(shard_folder: Path) -> None:
     try:
         label_shard_folder(shard_folder)
     except UnavailableError as error:
-        advice = f"On a machine that has it mounted, give: touch {shard_folder / SHARD_LABEL}"
+        advice = f"On a machine that has it mounted, give: {labelling_command(shard_folder)}"
         log.warning("No amplitudes can be saved yet: %s. %s", error, advice)
 
 
