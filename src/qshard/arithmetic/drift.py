@@ -13,6 +13,9 @@ from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.model.expression import Angle
 
+_SLOPE_ROOM = 16.0
+"""A run's plan allows so many times the slopes that it begins with, each taken as 1 larger."""
+
 
 class DriftTerm(NamedTuple):
     """The state may move by `rate` for each radian by which the size of `angle` exceeds `free`."""
@@ -30,7 +33,10 @@ class Drift(Struct, frozen=True):
     curved: tuple[Angle, ...] = field(name="curved", default=())
     """Angles of which some are not linear. A derivative multiplies errors by their slopes."""
     steepest: float = field(name="steepest", default=0.0)
-    """The most that the sizes of their slopes by one parameter may add up to."""
+    """The most that the sizes of their slopes by one parameter may add up to.
+
+    In format 7, which lacks `sway`, it limits each slope by itself.
+    """
     sway: float | UnsetType = field(name="sway", default=UNSET)
     """What the terms' total is multiplied by and added to 1 / `steepest`. Format 7 lacks it."""
     most_weight: float | UnsetType = field(name="most_weight", default=UNSET)
@@ -48,21 +54,25 @@ class DriftCheck:
         self._curved = AngleTape(drift.curved, parameter_count)
         self._drift = drift
 
-    def holds_at(self, points: Sequence[Floats], weight: float = 1.0) -> bool:
+    def holds_at(self, points: Sequence[Floats], weight: float = 1.0, moves: bool = False) -> bool:
+        """Check these points. A run that `moves` on from them needs room for steeper angles."""
         if weight > (self._drift.most_weight or math.inf):
             return False
-        return all(map(self._holds_at, points))
+        return all(self._holds_at(point, moves) for point in points)
 
-    def _holds_at(self, params: Floats) -> bool:
+    def _holds_at(self, params: Floats, moves: bool) -> bool:
         drift, excesses = self._drift, np.maximum(abs(self._tape.values(params)) - self._free, 0)
         moved = math.fsum((excesses * self._rates).tolist())
         if moved > drift.allowance:
             return False
         with suppress(InputError):  # No plan has a gradient at a kink, and any has the energy.
             slopes = abs(self._curved.derivatives(params))
+            if drift.sway is UNSET:
+                return not np.any(slopes > drift.steepest)
+            slopes = _SLOPE_ROOM * (slopes + 1) if moves else slopes
             sums = np.bincount(self._curved.parameter_of_entry, slopes)
             return not sums.size or bool(
-                sums.max() * (1 / drift.steepest + moved * (drift.sway or 0)) <= 1
+                sums.max() * (1 / drift.steepest + moved * drift.sway) <= 1
             )
         return True
 

@@ -56,7 +56,7 @@ def plan_at(
     loss = codec.decode(settings, LossTerms) if has_loss else LossTerms()
     drift = drift_check_of(usual := plan(gradient, False))
     with suppress(InputError):  # A trial outside an angle's domain may retreat to any point.
-        if drift is None or drift.holds_at(points, loss.overweight):
+        if drift is None or drift.holds_at(points, loss.overweight, moves=True):
             return usual
     return plan(gradient, True)
 
