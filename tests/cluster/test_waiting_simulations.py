@@ -62,10 +62,17 @@ def test_a_checkpoint_after_an_unsaved_stage_outlives_a_disk(one_save, standing,
     with ThreadPoolExecutor(1) as pool:
         result = pool.submit(simulate, spot.cluster, "a", heard, 2)
         rank = descendant(eventually(lambda: first_save.firings)[0].pid)
-        for _ in "second stage", "third stage":
+
+        def go_to_next_stage():
             beginning = arm("rank.request", "pause", rank=0)
             resume(rank)
-            eventually(lambda: beginning.firings)  # noqa: B023
+            eventually(lambda: beginning.firings)
+
+        go_to_next_stage()
+        second_save = arm("shard.writing", "io_error", rank=0)
+        go_to_next_stage()
+        assert not second_save.firings
+        second_save.disarm()
         save = ForcedSave(arm)
         resume(rank)
         lose_with_its_disk(spot.cluster, save.make().where["node"])
