@@ -47,3 +47,14 @@ def test_a_width_times_its_reciprocal_is_one(least):
     width = invertible_width(least)
     assert least <= width < 1.001 * least
     assert abs(Fraction(width) * Fraction(1 / width) - 1) < 1e-18
+
+
+def test_terms_below_the_last_digit_count_in_each_of_many_rows(cluster):
+    """At this spacing, the series' ninth term is 7e-17."""
+    operator = qshard.PauliSum.from_terms([(1.1, "Z0"), (0.3, "Z1"), (0.07, "Z0 Z2")])
+    start, times = qshard.CircuitBuilder(3).h(0).h(1).h(2).build(), np.arange(1, 501) / 22
+    observed = {"x": qshard.PauliSum.from_terms([(1e4, "X0")])}
+    found = qshard.evolve(start, operator, times, observed, ranks=1, cluster=cluster)
+    twice = 2 * times.astype(np.longdouble)
+    wanted = 1e4 * np.cos(1.1 * twice) * np.cos(0.07 * twice)
+    assert abs(found.values["x"] - wanted).max() < 1e-10

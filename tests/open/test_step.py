@@ -51,3 +51,15 @@ def test_the_metric_of_many_layers_with_two_parameters(cluster):
     error = abs(qshard.metric(builder.build(), point, cluster=cluster) - wanted).max()
     assert error < 1e-6
     expect(error < 1e-10, error)
+
+
+@open_bug("evolution-rounds-at-its-limit")
+def test_an_evolution_at_the_largest_promised_size(cluster):
+    """The sum of the two coefficients lies almost halfway between two doubles."""
+    small, times = 2.0**-7 + 0.98 * 2.0**-53, np.linspace(97, 99, 9)
+    operator = qshard.PauliSum.from_terms([(1.0, "Z0"), (small, "Z0 Z1")])
+    observed = {"x": qshard.PauliSum.from_terms([(1e4, "X0")])}
+    start = qshard.CircuitBuilder(2).h(0).build()
+    found = qshard.evolve(start, operator, times, observed, ranks=1, cluster=cluster)
+    wanted = 1e4 * np.cos(2 * (1 + np.longdouble(small)) * times)
+    expect((error := abs(found.values["x"] - wanted).max()) < 1e-10, error)

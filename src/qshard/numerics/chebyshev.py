@@ -14,6 +14,7 @@ _NEGLIGIBLE_IF_EXACT = 1e-18
 _LARGE = 2.0**600
 _DIGITS = 40
 _TRIED_WIDTHS = 1024
+_DITHER = 2.0**-40
 
 
 def exponential_coefficients(reach: Fraction, is_imaginary: bool) -> list[float]:
@@ -27,14 +28,26 @@ def exponential_coefficients(reach: Fraction, is_imaginary: bool) -> list[float]
     return _shortened(_by_miller(float(reach), _LARGE, math.fsum, is_imaginary), _NEGLIGIBLE)
 
 
-def exact_coefficients(reach: Fraction, is_imaginary: bool) -> list[float]:
-    """List the same, each rounded only once."""
+def exact_coefficients(reach: Fraction, is_imaginary: bool) -> list[Fraction]:
+    """List the same, to about 40 digits."""
     if abs(reach) < _NEGLIGIBLE_IF_EXACT:
-        return [1.0]
+        return [Fraction(1)]
     with localcontext(Context(_DIGITS)):
         given = Decimal(reach.numerator) / reach.denominator
         found = _by_miller(given, Decimal(_LARGE), lambda some: sum(some, Decimal()), is_imaginary)
-    return _shortened([*map(float, found)], _NEGLIGIBLE_IF_EXACT)
+    count = len(_shortened([*map(float, found)], _NEGLIGIBLE_IF_EXACT))
+    return [*map(Fraction, found[:count])]
+
+
+def dithered(coefficient: Fraction, factor: float) -> tuple[float, float]:
+    """Split the product into two doubles, whose multiples of a vector are added one by one.
+
+    A term below the last digit of a sum would be lost each time. These two are far above it, so
+    their roundings are as often up as down.
+    """
+    product = coefficient * Fraction(factor)
+    most = float(product) - _DITHER * factor
+    return most, float(product - Fraction(most))
 
 
 def invertible_width(least: float) -> float:

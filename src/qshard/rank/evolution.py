@@ -13,7 +13,7 @@ from qshard import codec
 from qshard.arithmetic.plan import STEP, PlannedEvolution, observable_phase
 from qshard.kernels.state.sums import clear
 from qshard.numerics import softmath
-from qshard.numerics.chebyshev import exact_coefficients, exponential_coefficients
+from qshard.numerics.chebyshev import dithered, exact_coefficients, exponential_coefficients
 from qshard.rank.algebra.grids import rest, restore_row_order
 from qshard.rank.algebra.operators import Operators
 from qshard.rank.algebra.states import begin_checksum, make_noise, make_target, trip_after_gates
@@ -134,6 +134,19 @@ def _evolution(operators: Operators) -> PlannedEvolution:
     return evolution
 
 
+def _weights(evolution: PlannedEvolution, reach: Fraction) -> list[tuple[float, ...]]:
+    """List the parts of the series' factors on psi, and then on each lam."""
+
+    def factor(order: int) -> float:
+        return min(order, 2) / evolution.half_width if order else 1.0
+
+    if evolution.is_unbiased:
+        exact = exact_coefficients(reach, evolution.is_imaginary)
+        return [dithered(each, factor(order)) for order, each in enumerate(exact)]
+    rounded = exponential_coefficients(reach, evolution.is_imaginary)
+    return [(each * factor(order),) for order, each in enumerate(rounded)]
+
+
 def _add_series(operators: Operators, reach: Fraction) -> float:
     """Make the fourth vector the exponential's series on psi, and return its squared length.
 
@@ -142,25 +155,24 @@ def _add_series(operators: Operators, reach: Fraction) -> float:
     """
     state, evolution = operators.state, _evolution(operators)
     half, centre = evolution.half_width, evolution.centre
-    series = exact_coefficients if evolution.is_unbiased else exponential_coefficients
-    first, *others = series(reach, evolution.is_imaginary)
+    first, *others = _weights(evolution, reach)
     state.keep(_WHAT, (float(reach), half, centre, first, others))
     trip = operators.trip()
     newer, older = trip.read(PSI), trip.constant(0.0)
-    trip.write(_STATE, trip.combine([(first, newer)]))
-    for order, weight in enumerate(others, 1):
+    trip.write(_STATE, trip.combine((part, newer) for part in first))
+    for order, parts in enumerate(others, 1):
         lam = trip.combine([(-centre, newer), (-half / 2, older)], operators.bound)
         staged = operators.stage(trip, newer, lam)
         trip.run()
         trip = operators.apply(staged)
         factor = min(order, 2) / half
         if order % 2 and not evolution.is_imaginary:  # No trip may write what it multiplies by i.
-            turned = trip.times(complex(0, weight * factor), LAM)
+            turned = [term for part in parts for term in trip.times(complex(0, part), LAM)]
             trip.write(_STATE, trip.combine([(1.0, trip.read(_STATE)), *turned]))
             trip.run()
             trip = operators.trip()
         else:
-            addends = (1.0, trip.read(_STATE)), (weight * factor, trip.read(LAM))
+            addends = (1.0, trip.read(_STATE)), *((part, trip.read(LAM)) for part in parts)
             trip.write(_STATE, trip.combine(addends))
         older, newer = trip.read(PSI), trip.combine([(factor, trip.read(LAM))])
     trip.run()
