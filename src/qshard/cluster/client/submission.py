@@ -20,7 +20,7 @@ from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import JobOptions, Options
 from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled, refuse_miscompiled
-from qshard.errors import InputError
+from qshard.errors import InputError, RefusedError
 from qshard.forecast.machines import MachineSize
 from qshard.model.circuit import Circuit
 from qshard.model.loss import LossForm
@@ -55,10 +55,20 @@ def plan_at(
     has_loss = settings and issubclass(procedure, Training)
     loss = codec.decode(settings, LossTerms) if has_loss else LossTerms()
     drift = drift_check_of(usual := plan(gradient, False))
-    with suppress(InputError):  # A trial outside an angle's domain may retreat to any point.
-        if drift is None or drift.holds_at(points, loss.overweight, moves=True):
-            return usual
-    return plan(gradient, True)
+
+    def holds(moves: bool) -> bool:
+        with suppress(InputError):  # A trial outside an angle's domain may retreat to any point.
+            return drift is None or drift.holds_at(points, loss.overweight, moves)
+        return False
+
+    if holds(moves=True):
+        return usual
+    try:
+        return plan(gradient, True)
+    except (InputError, RefusedError):  # A strict plan may lack the sector that the run needs.
+        if not holds(moves=False):
+            raise
+    return usual
 
 
 def as_planned(problem: Problem, optimizer: OptimizerSettings | None) -> Problem:
