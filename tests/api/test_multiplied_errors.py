@@ -148,3 +148,12 @@ def test_an_operator_s_residue_shows(uses, weight, cluster):
     given = filling(uses), qshard.Loss(operator, energy=weight), [0.0, 0.0]
     found = qshard.evaluate(*given, gradient=True, ranks=2, storage="full", cluster=cluster)
     assert found.gradient[0] == pytest.approx(1200 * LEAK, abs=PROMISED, rel=0)
+
+
+@pytest.mark.parametrize("angle", [lambda t: 100 * t, lambda t: call("atan", 100 * t)])
+def test_the_metric_multiplies_a_residue_by_two_slopes(angle, cluster):
+    builder = qshard.CircuitBuilder(8).x(0).x(1).ry(TILT, 4)
+    builder.rz(angle(builder.parameter()), 4).fermionic_double(0.3, 0, 1, 6, 7).cz(4, 5)
+    circuit = builder.rx(angle(builder.parameter()), 4).build()
+    found = qshard.metric(circuit, [0.0, 0.0], ranks=2, cluster=cluster)
+    assert found[0, 1] == pytest.approx(-2500 * TILT, abs=PROMISED, rel=0)

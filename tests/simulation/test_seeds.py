@@ -47,7 +47,7 @@ def test_machines_that_are_withdrawn_break_no_promise():
     outcomes = {seed: simulate(seed) for seed in seeds}
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
     counts = sum((found.counts for found in outcomes.values()), Counter())
-    assert counts["handover"] >= 20
+    assert counts["handover"] >= 20 and counts["expired notice"]
 
 
 def test_checkpoints_and_ready_spares_break_no_promise():

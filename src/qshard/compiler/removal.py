@@ -92,6 +92,8 @@ def rules_for(problem: Problem, strict: bool = False) -> Rules:
     size, gain = 0.0 if hamiltonian is None else size_of(hamiltonian), 1.0
     if problem.has_variance or (loss and loss.has_variance):
         size, gain = size + 2 * size * size, 1 + 2 * size
+    # The metric alone is a loss without parts. It has two slopes, and a drift checks only one.
+    has_metric = bool(loss and (loss.products or not (size or loss.targets)))
     if loss:  # A fidelity has the size 1/2, and the metric has two slopes.
         size = max(size + PLANNED_FIDELITIES / 2 * (loss.targets > 0), slopes / 2)
     # Between two states a constant multiplies the error of their overlap.
@@ -105,7 +107,7 @@ def rules_for(problem: Problem, strict: bool = False) -> Rules:
     has_any_weights = bool(loss and strict)
     rules = Rules(
         strict=strict,
-        most=0.0 if strict and curved else most,
+        most=0.0 if curved and (strict or has_metric) else most,
         size=size,
         slopes=slopes,
         curved=curved,
