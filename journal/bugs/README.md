@@ -19,6 +19,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
 - [`metric` loses digits for deep circuits with shared parameters](core-metric-shared-parameters-lose-digits.md)
+- [An evolution at the largest promised size is off by up to 2.4e-10](evolution-rounds-at-its-limit.md)
 - [A job that cannot fit holds the queue while nodes come and go](jobs-too-large-job-blocks-queue-under-churn.md)
 - [L-BFGS never ends if its tolerance lies below the grid's noise](lbfgs-never-ends-on-the-grid.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
@@ -46,6 +47,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The move off a stationary start can leave an angle's domain](stationary-move-leaves-the-domain.md)
 - [`cluster down` succeeds, and a node that it missed goes on](store-down-leaves-a-node-that-leads.md)
 - [Four workers never replace three coordinators that are cut off from them](store-majority-cannot-replace-cut-off-leader.md)
+- [A shard folder that 0.5.0 has never used takes no saves until it is labelled](store-unused-old-shard-folder-takes-no-saves.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
 - [Tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
@@ -121,6 +123,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`to_qiskit` asked for the spin order that it had been given](adapters-export-asks-for-the-given-order.md)
 - [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
 - [A pending result of a jitted QNode hung the next QNode](adapters-jax-callback-deadlock.md)
+- [Many Qiskit jobs at once ran out of open files](adapters-many-jobs-exhaust-files.md)
 - [Under jit, a matrix that is not unitary was called not finite](adapters-matrix-not-unitary-under-jit.md)
 - [`MultiplexerStatePreparation` of a positive state lost the gradient of its phases](adapters-multiplexer-loses-phase-gradient.md)
 - [Gradients were NaN at zero amplitudes and equal singular values](adapters-nan-gradient-at-zero-amplitudes.md)
@@ -129,6 +132,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The phase of an amplitude that leaves zero in second order had no slope](adapters-phase-of-a-zero-has-no-slope.md)
 - [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
 - [A reversed controlled gate whose parts nearly commute ran in its old order](adapters-reversed-gate-with-small-angles.md)
+- [`approx_kernel` followed a start of another Sz](adapters-rough-solution-for-another-sz.md)
 - [`FciSolver.approx_kernel` answered for the electrons of the call before](adapters-rough-solution-for-other-electrons.md)
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
@@ -143,6 +147,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
 - [Evolutions and spectra passed their audit with a wrong start](audit-skips-the-start-circuit.md)
 - [On spot machines, a training never got past an audit](audit-starves-a-spot-run.md)
+- [A barely bent geometry raised an error of PySCF](barely-bent-geometry-crashes.md)
 - [An entry of a per-atom basis was dropped](basis-entry-dropped.md)
 - [A basis for each element ended in an AttributeError](basis-for-each-element-crashed.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
@@ -217,6 +222,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`train --warm-start` did not take the run's spin order](chemistry-warm-start-forgets-spin-order.md)
 - [A warm start gave its spin order to a circuit of the other order](chemistry-warm-start-inherits-other-order.md)
 - [Prose in an XYZ comment changed the unit or the charge](chemistry-xyz-prose-changed-values.md)
+- [Cirq's `q(k)` acted on a named qubit in `evolve`, spectra and `transition`](cirq-named-qubit-of-a-state.md)
 - [Connections without the secret took memory and descriptors without bound](client-K25-idle-connections.md)
 - [The cache of compiled kernels ran code that another user had put there](client-K26-cache-runs-planted-code.md)
 - [No computation started beside an old backport of a standard module](client-backport-shadows-stdlib.md)
@@ -369,6 +375,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Without `--ranks`, a plan with even storage got another plan's Hamiltonian](core-even-plan-gets-pair-passes.md)
 - [psi was lent before its remap had ended](core-psi-is-lent-during-its-remap.md)
 - [A run stays crowded, and short of spare memory, after its machine returns](crowded-run-stays-short-of-spare-memory.md)
+- [An ordinary training with products of parameters ended and asked for `--replan`](curved-training-ends-for-replan.md)
 - [A shell that two decimals had split was cut in silence](cut-shell-with-two-decimals.md)
 - [Damage to a placement was taken for another release](damage-taken-for-another-release.md)
 - [Density matrices of evolved states were wrong](density-matrices-of-evolved-states.md)
@@ -533,6 +540,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A run could not go on once its stored start was moved or deleted](known-K207-moved-start-strands-a-run.md)
 - [A repeated `solve` answered for the stored integrals](known-K226-solve-answers-for-stored-integrals.md)
 - [Readers of a lost state shut each other out](known-K235-two-readers-repair-one-state.md)
+- [A state with ancillas kept its sites under a larger model](larger-model-keeps-old-sites.md)
 - [A handover was blamed for a stall that had begun before it](late-handover-blamed-for-a-stall.md)
 - [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
 - [The latest copy of a store was refused with advice to put it there](latest-store-refused-without-a-way-out.md)
@@ -664,6 +672,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
 - [A file that no machine could take stayed alone in silence](lone-file-beside-leaving-machines-was-not-announced.md)
 - [The means of a long evolution drifted beyond 1e-10](long-evolution-drifts.md)
+- [An evolution's means drifted with the number of its rows](many-rows-drift.md)
+- [The metric of two steep angles lost a residue that it multiplies](metric-of-steep-angles.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
 - [A shard file that was removed went unnamed, if it had a copy](missing-copy-is-not-named.md)
 - [A missing Hamiltonian became H = 0](missing-hamiltonian-becomes-zero.md)
@@ -679,7 +689,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [After a restore undid a growth, `--offline` read the abandoned members](offline-read-the-members-of-an-undone-growth.md)
 - [`--offline` refuses a write-protected node folder that has an older backup beside it](offline-refuses-a-protected-folder-beside-its-backup.md)
 - [`--offline` refuses a data folder that still has a replaced member's folder](offline-refuses-after-a-plain-replacement.md)
+- [A run of 0.5.0 with angles that are not linear could not go on](old-curved-run-refused.md)
 - [A program of `open_run` could skip its last audit, or not hear that it failed](open-run-loses-its-last-audit.md)
+- [`open_run` took a copy of its target for the target](open-run-takes-a-copy-for-its-target.md)
 - [`cluster clear` left out a queued run whose disk reported errors](operator-clear-misses-run-with-passing-eio.md)
 - [`cluster down` ended another cluster's node](operator-cluster-down-kills-other-cluster.md)
 - [`cluster down` of a copy ended the original](operator-copy-of-live-cluster-kills-original.md)
@@ -856,6 +868,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A rehearsal passed machines that the proof would have refused](rehearsal-skips-remaps-and-digests.md)
 - [With optimised orbitals, H psi could leave the stored irrep](relaxing-terms-left-the-stored-irrep.md)
 - [A reader of a removed state of `exact` got an error](removed-state-of-exact-is-not-computed-again.md)
+- [A repeated `cluster import` could never bring a search's later steps](repeated-import-refuses-later-steps.md)
 - [`resume --replan` turned a doubted evolution into `done`](replan-clears-a-failed-audit.md)
 - [`resume --replan` dropped the audit that a run owed](replan-drops-the-owed-audit.md)
 - [`resume --replan` of a spectrum reported damage that never happened](replan-spectrum-false-damage.md)
@@ -867,6 +880,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
 - [Results had their run's snapshot among their fields](results-had-their-snapshot-as-a-field.md)
+- [A circuit that was used again kept the spin order of its former Hamiltonian](reused-circuit-overrules-its-hamiltonian.md)
 - [`exact` gave the run of another target](review-exact-old-run-for-other-target.md)
 - [A molecule that was turned or moved got the dipole of its old place](review-moved-molecule-old-dipole.md)
 - [A result's `found[k]` could later name another state](review-result-names-another-state.md)
@@ -920,6 +934,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sound position was called damaged after a quick test of a new machine](spot-restored-position-called-damaged.md)
 - [A simulation's position was lost with one disk](spot-simulation-position-dies-with-one-disk.md)
 - [With several slots a node, `--spares` left no machine idle](spot-spares-scattered-over-busy-machines.md)
+- [A start's gates hid that free electrons hop in blocked order](start-hides-blocked-hopping.md)
 - [With `start=`, a blocked state was read as interleaved](start-skips-the-spin-order-check.md)
 - [A starved coordinator evicted sound machines](starved-coordinator-evicts-sound-machines.md)
 - [A state-specific CAS object was optimised as an equal average](state-specific-cas-becomes-an-average.md)
@@ -946,9 +961,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An outage of a folder store used up the run's retries](store-folder-outage-uses-up-retries.md)
 - [An import ended at a save that was removed meanwhile](store-import-ended-at-a-removed-save.md)
 - [Importing an unmounted ledger succeeded](store-import-of-an-empty-ledger-succeeded.md)
+- [Amplitudes that no run needed kept the nodes from starting](store-leftover-saves-stop-the-nodes.md)
 - [A leader that was lost inside a write kept the head locked](store-lost-leader-kept-the-head-locked.md)
 - [One node without the store's mount made intact amplitudes count as lost](store-lost-mount-taken-for-damage.md)
 - [A folder store that was copied to a bucket passed for an empty one](store-moved-to-a-bucket-looks-empty.md)
+- [The default cluster file of 0.5.0 began no ledger](store-old-default-file-does-not-start.md)
 - [One idle node that could not reach the bucket blocked `resume` for ever](store-one-node-without-bucket-blocks-resume.md)
 - [One flipped bit on MinIO's disk ended every leader](store-one-rotten-object-stops-the-cluster.md)
 - [Steps told to `open_run` had no witness](store-open-run-steps-have-no-witness.md)
