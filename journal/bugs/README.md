@@ -19,7 +19,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
 - [`metric` loses digits for deep circuits with shared parameters](core-metric-shared-parameters-lose-digits.md)
-- [An evolution at the largest promised size is off by up to 2.4e-10](evolution-rounds-at-its-limit.md)
+- [A long evolution under a large observable is off by up to 2.4e-10](evolution-rounds-at-its-limit.md)
 - [A job that cannot fit holds the queue while nodes come and go](jobs-too-large-job-blocks-queue-under-churn.md)
 - [L-BFGS never ends if its tolerance lies below the grid's noise](lbfgs-never-ends-on-the-grid.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
