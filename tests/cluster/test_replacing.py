@@ -139,6 +139,7 @@ def test_every_kind_of_run_is_handed_over(standing, arm):
         ]
     ):
         twin, moved = f"twin{number}", f"moved{number}"
+        asked = [arm("rank.request", "damage", 99, run=run, rank=1) for run in (twin, moved)]
         wanted = work(twin), bits_of(spot.client, twin)
         found = spot.moving_at(
             arm("rank.pause_point", "pause", rank=0, **where), partial(work, moved)
@@ -146,8 +147,17 @@ def test_every_kind_of_run_is_handed_over(standing, arm):
         assert (found, bits_of(spot.client, moved)) == wanted
         notices = spot.client.history(moved)
         assert said(notices, "handed_over") and not said(notices, "failed")
-        # Only the last round's plan can repeat the leaver's step 1, so the audit goes back to that.
-        epochs = spot.client.look_up(twin)[1].epoch + 2 * (where == {"step": 2})
+        epochs = spot.client.look_up(twin)[1].epoch
+        if where == {"step": 2}:
+            # Only the last round's plan can repeat the leaver's step 1, so the last audit goes back
+            # to that. Until then the ranks start, and are asked, exactly as their twin's.
+            (*before, audit), own = (
+                [(each.where["epoch"], each.where["request"]) for each in counted.firings]
+                for counted in asked
+            )
+            assert audit == (epochs, "prepare")
+            assert own == [*before, (epochs + 1, "prepare"), (epochs + 2, "prepare")]
+            epochs += 2
         assert spot.client.look_up(moved)[1].epoch <= epochs
 
 
