@@ -1,6 +1,6 @@
 """What a run owes its audits ends only by a repetition or a notice, and a doubt stops readers."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -18,6 +18,7 @@ from qshard.storage.run import Run
 from tests.cluster import test_audits
 from tests.cluster.test_audit_table import RUNS, inputs
 from tests.cluster.test_audits import LASTING, PATIENT, at, audit_of, on
+from tests.cluster.test_replacing import Spot
 from tests.support.clusters import assert_matches_reference_run, said, small_problem, train
 from tests.support.etcd import eventually
 
@@ -123,6 +124,17 @@ def test_a_repetition_overrules_a_commit_only_after_other_seats_have_got_it_too(
     assert abs(found.energies[0] - qshard.exact(qshard.hubbard(6), run=run).energies[0]) < 1e-9
 
 
+def test_those_that_audit_a_leaver_s_start_are_not_the_only_suspects(standing, arm):
+    """Only the first ranks run the start's circuit, and the faulty machine hands its own over."""
+    spot = Spot(standing)
+    defect = arm("defect.angle", "damage", run="a", rank=0)
+    evolve = partial(RUNS["evolve"][0], run="a", cluster=spot.cluster.path, **on(2))
+    with pytest.raises(qshard.QshardError, match="the evolution's start") as failure:
+        spot.moving_at(arm("rank.pause_point", "pause", rank=0, step=2), evolve)
+    (faulty,) = {firing.where["node"] for firing in defect.firings}
+    assert faulty not in str(failure.value) and "a machine that has left" in str(failure.value)
+
+
 def test_an_evolution_s_observables_are_audited(machines, arm):
     """The defect strikes only the second request, in which the first machines measure them."""
     cluster, breaking = machines(2), partial(arm, "search.applied", "damage", node="n1")
@@ -146,6 +158,29 @@ def test_a_green_s_function_is_audited_in_the_plan_that_makes_its_images(is_faul
     assert is_faulty or not (
         cluster.client.status("a").failures or audit_of(cluster.client).is_owed
     )
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_repair_makes_the_audit_that_its_change_of_plan_needs(is_stopped, machines, arm):
+    """The stopped run has saved its first recurrence, which no audit has seen yet."""
+    cluster = machines(2)
+    client, here = cluster.client, {"cluster": cluster.path}
+    qshard.solve(qshard.hubbard(6), run="state", steps=2, exact=False, ranks=1, **here)
+    compute = partial(qshard.greens_function, "state", [0, 2], steps=4, run="a", **here, **on(2))
+    if is_stopped:
+        with (
+            at(arm("rank.request", "pause", step=2, rank=0), partial(qshard.stop, "a", **here)),
+            suppress(qshard.QshardError),
+        ):
+            compute()
+    else:
+        compute()
+    assert audit_of(client).is_owed == is_stopped
+    for path in cluster.folder.glob("nodes/*/shards/a/*/*.shard"):
+        path.unlink()
+    assert client.verify("a", repair=True).repaired
+    assert not said(client.history("a"), "unaudited")
+    assert audit_of(client).step == client.status("a").step
 
 
 def test_a_replanned_spectrum_reports_no_damage(tmp_path):

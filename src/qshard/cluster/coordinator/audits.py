@@ -179,12 +179,15 @@ class Audits(Debts):
 
     def begin(self, group: RankGroup, is_last: bool = False) -> bool:
         """Ask for ranks in other seats, unless there is nothing for them to repeat."""
+        return self.is_owed and self._ask_for_other_seats(group, is_last)
+
+    def _ask_for_other_seats(self, group: RankGroup, is_last: bool = False) -> bool:
         job, author = self._job, self._audit.author
         authors = {author: 1} if author else self._authors or seats_of(group.counts)
         can_move = (
             job.has_other_machines or author not in group.names if author else len(authors) > 1
         )
-        if not (self.is_owed and self._audit.is_owed and can_move and self._proofs):
+        if not (self._audit.is_owed and can_move and self._proofs):
             return False
         job.former_seats, self._is_last = authors, is_last
         self._dissent.drop_repetitions()
@@ -192,8 +195,8 @@ class Audits(Debts):
         return True
 
     async def begin_before_new_plan(self, group: RankGroup) -> bool:
-        """Like `begin`, but if other seats cannot pay the debt, end it here."""
-        if not self._has_tried and self.begin(group):
+        """Like `begin`, also in a repair. If other seats cannot pay the debt, end it here."""
+        if not self._has_tried and self._ask_for_other_seats(group):
             return True
         await self.settle_in_place(group)
         return False

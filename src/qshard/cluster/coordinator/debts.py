@@ -166,13 +166,17 @@ class Debts:
             if self._differed != ask.subject or not is_tested:
                 self._differed = ask.subject if is_tested else ""
                 raise  # The repetition may be what is wrong.
-            await self._store_doubt(
-                error.finding, blame or blamed(sorted(self._authors.keys() | group.names))
-            )
+            await self._store_doubt(error.finding, blame or self._blame(group))
             return error.finding
         if self._differed == ask.subject:
             self._differed = ""
         return ""
+
+    def _blame(self, group: RankGroup) -> str:
+        """A run that goes on from its vectors has its proofs from its first machines."""
+        blame = blamed(sorted(self._authors.keys() | group.names))
+        is_old = self._job.procedure.loads_vectors
+        return f"{blame}, unless it was a machine that has left the run" if is_old else blame
 
     async def _store_doubt(self, finding: str, blame: str) -> None:
         work = self._audit.open_work(self._job.step).capitalize()
