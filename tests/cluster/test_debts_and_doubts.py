@@ -86,6 +86,17 @@ def test_a_lone_machine_s_steps_stand_or_fall_by_the_word_of_two_others(
     assert aside <= {faulty} and cluster.client.status("a").step == (2 if refusal else 40)
 
 
+def test_the_one_successor_of_a_faulty_lone_machine_is_not_set_aside(machines, arm):
+    cluster = machines(1)
+    arm("defect.derivative", "damage", times=LASTING, node="n0")
+    list(train(cluster.client, "a", 2, ranks=1))
+    cluster.start(1)
+    cluster.client.drain("n0")
+    with pytest.raises(qshard.QshardError, match="n1 did not reproduce what n0 has computed"):
+        list(cluster.client.resume("a", 4))
+    assert not said(cluster.client.history("a"), "set_aside")
+
+
 @pytest.mark.parametrize("kind", ["train", "client", "evolve", "spectrum"])
 def test_no_reader_gets_doubted_values(kind, machines, arm, tmp_path):
     cluster, (compute, defects) = machines(2), RUNS[kind]

@@ -7,6 +7,7 @@ journal/repeating-work.md has the other designs that were weighed.
 
 import math
 import time
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -116,6 +117,9 @@ class Audits(Debts):
             await self.doubt(finding, "A machine that had the run's ranks computed wrongly")
         if was_last_resort:
             self._require_no_dissent()
+        is_last_word = not job.has_other_machines and self._dissent.is_repeated(failure.finding)
+        if is_last_word and author not in ("", *group.names) and not job.context.is_private:
+            raise AuditError(f"{_deadlock(group.names, author)}. Add one, and resume. {failure}")
         if author and job.has_other_machines and not job.goal.repair_only:
             job.former_seats = {author: 1}
             await self._store(replace(self._audit, is_owed=True))
@@ -385,8 +389,7 @@ class Audits(Debts):
         )
         if others:
             raise AuditError(
-                f"{listing(others)} did not reproduce what {author} has computed, and no other "
-                "machine can tell which is right. Add one, or drain the faulty one, and resume"
+                f"{_deadlock(others, author)}. Add one, or drain the faulty one, and resume"
             )
 
     async def _open_inquiry(self, group: RankGroup, finding: str) -> bool:
@@ -419,3 +422,10 @@ class Audits(Debts):
             return True
         self._job.former_seats = seats_of(group.counts)
         return False
+
+
+def _deadlock(others: Iterable[str], author: str) -> str:
+    return (
+        f"{listing(others)} did not reproduce what {author} has computed, and no other machine "
+        "can tell which is right"
+    )

@@ -42,6 +42,10 @@ class Dissent:
         (groups := self._groups[finding]).append(group.names)
         return any(map(group.names.isdisjoint, groups))
 
+    def is_repeated(self, finding: str) -> bool:
+        """Tell whether it has been noted twice, so that it is no passing error."""
+        return len(self._groups[finding]) >= _TRIES
+
     def overrules(self, result: str, group: RankGroup) -> bool:
         """Note a repetition, and tell whether other machines have got each part of it too."""
         (seatings := self._seatings[result]).append(seats := seats_of(group.counts))
