@@ -208,3 +208,5 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [release-figures.md](release-figures.md) | Every run behind the figures of release 0.4.0 |
 | | [earlier-figures/release-0.4.md](earlier-figures/release-0.4.md) | The figures that the manual gave for 0.4.0 and 0.4.1 |
 | | [small-sweeps.md](small-sweeps.md) | Why some small sweeps took longer than in release 0.3.0 |
+
+Independent attempts to break the fixes of 0.5.1, with their verdicts on changed fault tests: [core](attempt-on-core.md), [meaning](attempt-on-meaning.md), [sources](attempt-on-sources.md), [audits](attempt-on-audits.md), [store](attempt-on-store.md).

@@ -21,6 +21,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`metric` loses digits for deep circuits with shared parameters](core-metric-shared-parameters-lose-digits.md)
 - [A long evolution under a large observable is off by up to 2.4e-10](evolution-rounds-at-its-limit.md)
 - [A job that cannot fit holds the queue while nodes come and go](jobs-too-large-job-blocks-queue-under-churn.md)
+- [The only machine left is set aside for contradicting a wrong step of several others](last-machine-is-set-aside-for-a-wrong-step.md)
 - [L-BFGS never ends if its tolerance lies below the grid's noise](lbfgs-never-ends-on-the-grid.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [A save to a bucket exceeds the memory that admitted a job](limits-bucket-save-kills-admitted-ranks.md)
@@ -145,6 +146,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An evolution of nine coupled qubits was refused with advice that `TrotterQRTE` cannot follow](adapters-wide-evolution-is-refused.md)
 - [A blocked singlet was analysed as a triplet if no molecule was given](analysis-blocked-state-without-a-molecule.md)
 - [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
+- [An evolution's audit blamed only sound machines](audit-blames-only-the-last-machines.md)
 - [Evolutions and spectra passed their audit with a wrong start](audit-skips-the-start-circuit.md)
 - [On spot machines, a training never got past an audit](audit-starves-a-spot-run.md)
 - [A barely bent geometry raised an error of PySCF](barely-bent-geometry-crashes.md)
@@ -671,6 +673,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A spectrum's many operators blocked the leader for longer at each one](limits-spectrum-steps-grow-cubically.md)
 - [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
 - [A file that no machine could take stayed alone in silence](lone-file-beside-leaving-machines-was-not-announced.md)
+- [The sound successor of a faulty lone machine was set aside](lone-successor-is-set-aside.md)
 - [The means of a long evolution drifted beyond 1e-10](long-evolution-drifts.md)
 - [An evolution's means drifted with the number of its rows](many-rows-drift.md)
 - [The metric of two steep angles lost a residue that it multiplies](metric-of-steep-angles.md)
@@ -868,6 +871,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A rehearsal passed machines that the proof would have refused](rehearsal-skips-remaps-and-digests.md)
 - [With optimised orbitals, H psi could leave the stored irrep](relaxing-terms-left-the-stored-irrep.md)
 - [A reader of a removed state of `exact` got an error](removed-state-of-exact-is-not-computed-again.md)
+- [The repair of a Green's function gave up its audit](repair-of-a-spectrum-waives-its-audit.md)
 - [A repeated `cluster import` could never bring a search's later steps](repeated-import-refuses-later-steps.md)
 - [`resume --replan` turned a doubted evolution into `done`](replan-clears-a-failed-audit.md)
 - [`resume --replan` dropped the audit that a run owed](replan-drops-the-owed-audit.md)

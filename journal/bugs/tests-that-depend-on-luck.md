@@ -18,3 +18,5 @@ State: partly fixed
 **Left.** `ranks.targeted` is a test's switch inside the product. It keeps scripted blows away from audits and moves, and a new leader forgets it.
 
 **Test.** `tests/faults/test_scene.py`, `tests/simulation/test_seeds.py::test_rare_events_break_no_promise`, `tests/test_rotation.py`
+
+A new test of a replaced plan's audit failed once, since two ranks on three machines had passed over the faulty one. It now starts the third later, and asserts that the defect fired.

@@ -36,9 +36,11 @@ def stopped_after_two_steps(cluster, arm, **options):
 @pytest.mark.parametrize(("ranks", "steps"), [(2, 2), (3, 4)])
 def test_a_replaced_plan_pays_its_audit_first(ranks, steps, is_faulty, machines, arm):
     """The first case gets the same plan again, and takes no further step."""
-    cluster = machines(3)
+    cluster = machines(2)
     defect = arm("defect.derivative", "damage", times=LASTING, node="n1" if is_faulty else "none")
     stopped_after_two_steps(cluster, arm, **on(2))
+    assert bool(defect.firings) == is_faulty
+    cluster.start(2)  # Only now, since it might have taken the faulty machine's seat.
     client, plan = cluster.client, cluster.client.look_up("a")[1].spec.plan
     if ranks == 3:
         defect.disarm()  # As if it had been mended, so that no later audit shows it.
