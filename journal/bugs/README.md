@@ -29,6 +29,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Ranks with many angles exceed the memory that admitted them](limits-many-angles-kill-admitted-ranks.md)
 - [An edited `cluster.toml` ends a SLURM job at its requeue](operator-slurm-edited-file-ends-the-job.md)
 - [`spectrum --detach` waits for slots before it queues its run](operator-spectrum-detach-waits.md)
+- [A private cluster fails once the folder in which it started is removed](private-cluster-needs-its-first-folder.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [Stopping a repair fails the runs that wait for it](record-clear-fails-a-run-that-awaits-a-repair.md)
 - [A second `simulate --run` that waits undoes a `stop`](record-earlier-simulate-undoes-a-stop.md)
@@ -580,6 +581,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
 - [A flipped applied index made a lagging copy the newest](ledger-flipped-applied-index.md)
 - [A flipped key brought a deleted run back under a new name](ledger-flipped-key-names-a-deleted-run.md)
+- [A flipped bit in a marker made etcd's cold start wait for an operator](ledger-flipped-marker-stops-a-cold-start.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A folder or a site's etcd that went back raised no alarm](ledger-folder-rollback-unnoticed.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)

@@ -509,8 +509,8 @@ def test_the_saved_states_of_an_earlier_release_s_search_are_measured(where, mon
     assert_allclose(again.residuals, true_residuals(chain, found, where), atol=1e-10, rtol=0)
 
 
-def test_a_search_s_result_names_its_run_from_any_folder(tmp_path, cluster, monkeypatch):
-    results = []
+def test_a_search_s_result_names_its_run_from_any_folder(tmp_path_factory, cluster, monkeypatch):
+    results, tmp_path = [], tmp_path_factory.mktemp("folders")  # The cluster may start in it.
     for name, lattice in ("one", "hubbard 2 u=3"), ("other", "hubbard 2 u=1"):
         (tmp_path / name).mkdir()
         monkeypatch.chdir(tmp_path / name)

@@ -196,8 +196,10 @@ def test_a_result_keeps_its_step_outside_its_fields(cluster, tmp_path, kind):
         assert each.snapshot.entry.steps.length == found.status.step
 
 
-def test_a_results_state_is_not_that_of_another_run_of_its_name(cluster, tmp_path, monkeypatch):
-    found = []
+def test_a_results_state_is_not_that_of_another_run_of_its_name(
+    cluster, tmp_path_factory, monkeypatch
+):
+    found, tmp_path = [], tmp_path_factory.mktemp("folders")  # The cluster may start in it.
     for repulsion in 1, 8:
         (tmp_path / str(repulsion)).mkdir()
         monkeypatch.chdir(tmp_path / str(repulsion))

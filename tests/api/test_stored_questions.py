@@ -21,8 +21,13 @@ POINT = np.full(len(CIRCUIT.parameters), 0.1)
 @pytest.fixture(scope="module")
 def private():
     with qshard.Connection() as connection:
-        connection.client.warm_up()  # Before a test enters a folder that is later removed.
         yield connection
+
+
+@pytest.fixture
+def tmp_path(tmp_path_factory):
+    """It outlives the test, since the shared cluster's processes may have started in it."""
+    return tmp_path_factory.mktemp("questions")
 
 
 @pytest.fixture

@@ -182,3 +182,20 @@ def test_a_batch_job_takes_a_cluster_file_that_an_editor_has_replaced(start, tmp
     (draft := file.with_name("draft")).write_text(file.read_text() + "# edited\n")
     draft.replace(file)
     expect(start(1, '"a"').wait() == 7)
+
+
+@open_bug("private-cluster-needs-its-first-folder")
+def test_a_connection_outlives_the_folder_in_which_it_started(tmp_path, monkeypatch):
+    builder = qshard.CircuitBuilder(6)
+    circuit = builder.ry(builder.parameter(), 0).cx(0, 1).build()
+    operator = qshard.PauliSum.from_terms([(1.0, "Z0"), (0.5, "X1")])
+    (first := tmp_path / "first").mkdir()
+    monkeypatch.chdir(first)
+    with qshard.Connection() as connection:
+        on = {"cluster": connection, "ranks": 1}
+        qshard.evaluate(circuit, operator, [0.1], **on)
+        monkeypatch.chdir(tmp_path)
+        first.rmdir()
+        start = qshard.evolve((circuit, [0.1]), operator, [0.1], run="start", **on).state
+        with expect_no_error("No such file or directory"):
+            qshard.train(circuit, operator, [0.1], run="a", start=start, steps=1, **on)

@@ -16,6 +16,7 @@ import xxhash
 from msgspec import Struct, field
 
 from qshard.errors import InputError
+from qshard.storage.etcd.generation_record import RECORD_KEY
 from qshard.storage.etcd.ledger import (
     OWN_PREFIX,
     EtcdLog,
@@ -240,7 +241,8 @@ class OldLedger:
             self.unmended.append(key)
         if not majority and None in newest:  # The key itself may be what is damaged.
             return None
-        if not majority and len(candidates) > 1:
+        is_read = key == RECORD_KEY or key.startswith(OWN_PREFIX.encode())  # Others only mark.
+        if is_read and not majority and len(candidates) > 1:
             self.disputed.append(key)
         return candidates[0]
 
