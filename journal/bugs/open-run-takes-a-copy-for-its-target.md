@@ -11,3 +11,5 @@ State: fixed
 **Fix.** The label has the target's path from the program's own run. Another path means that run only if it has left its place. Otherwise the states are compared. So a project can still be copied or moved whole, and a target renamed.
 
 **Test.** `test_a_program_takes_no_copy_for_its_target_but_follows_a_move` in `tests/api/test_stored_questions.py`.
+
+This fix at first failed a program whose target's old place held a damaged run, as the `recompute` rows of `tests/cluster/test_sources.py` showed. The state's content now decides there.

@@ -6,7 +6,6 @@ their states as they were, also if those runs are trained further or removed.
 
 import os
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -21,6 +20,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.storage.containment import origin_of
+from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry
 
 _LABEL = "states"
@@ -94,10 +94,14 @@ def names_its_states(
 def _is_same_run(connection: Connection, reader: str, before: _NamedRun, now: _NamedRun) -> bool:
     """Another name means that run only once it has left its place. Till then it names a copy."""
     if now.name != before.name:
-        with suppress(InputError):  # No run can be there.
+        try:
             _, entry = connection.client.look_up(os.path.normpath(Path(reader, before.name)))
-            if entry and origin_of(entry.spec) == before.origin:
-                return False
+        except DamagedError:  # It may still be there, so only the state's content can tell.
+            return False
+        except InputError:  # No run can be there.
+            entry = None
+        if entry and origin_of(entry.spec) == before.origin:
+            return False
     if now.origin:
         return before.origin == now.origin
     return Path(before.name).name == Path(now.name).name
